@@ -31,6 +31,7 @@ import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
+import org.bouncycastle.cert.CertException;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -38,6 +39,7 @@ import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentVerifierProviderBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 
@@ -146,7 +148,20 @@ public record Certificates(Path folder) {
                         Extension.authorityKeyIdentifier,
                         false,
                         new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer.getSubjectPublicKeyInfo()));
-        return sign(certificate, issuerKey);
+        X509CertificateHolder issued = sign(certificate, issuerKey);
+        if (!isSignedBy(issued, issuer)) {
+            throw new IOException(authorityKey() + " is not the key of the first authority in " + authority());
+        }
+        return issued;
+    }
+
+    private static boolean isSignedBy(X509CertificateHolder certificate, X509CertificateHolder issuer)
+            throws GeneralSecurityException {
+        try {
+            return certificate.isSignatureValid(new JcaContentVerifierProviderBuilder().build(issuer));
+        } catch (CertException | OperatorCreationException e) {
+            throw new GeneralSecurityException(e.getMessage(), e);
+        }
     }
 
     private static SubjectPublicKeyInfo publicPart(KeyPair keys) {

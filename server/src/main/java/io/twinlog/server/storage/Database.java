@@ -35,6 +35,7 @@ final class Database implements AutoCloseable {
     private final StoreKind kind;
     private final RocksOptions options;
     private final SyncMark mark;
+    private final byte[] seal;
     private final RocksDB rocks;
     private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
     /** The log has none: its files are deleted whole as it is cut. */
@@ -42,7 +43,9 @@ final class Database implements AutoCloseable {
 
     private boolean allSynced;
 
-    private Database(StoreKind kind, RocksOptions options, SyncMark mark, RocksDB rocks, boolean writable) {
+    private Database(
+            StoreKind kind, RocksOptions options, SyncMark mark, byte[] seal, RocksDB rocks, boolean writable) {
+        this.seal = seal;
         this.kind = kind;
         this.options = options;
         this.mark = mark;
@@ -91,10 +94,11 @@ final class Database implements AutoCloseable {
         Database database = null;
         try {
             mark = new SyncMark(folder);
+            byte[] seal = kind == StoreKind.LOG ? WriteAheadFile.sealOf(folder) : new byte[0];
             RocksDB rocks = writable
                     ? RocksDB.open(options.options(), folder.toString())
                     : RocksDB.openReadOnly(options.options(), folder.toString());
-            database = new Database(kind, options, mark, rocks, writable);
+            database = new Database(kind, options, mark, seal, rocks, writable);
             return database;
         } catch (RocksDBException e) {
             throw DamageException.from(e);
@@ -112,7 +116,7 @@ final class Database implements AutoCloseable {
         try {
             int notes = kind == StoreKind.TABLES ? Reclaimer.notes(rocks).size() : 0;
             mark.checkReached(rocks.getLatestSequenceNumber(), notes);
-            WriteAheadFile.checkAll(folder, mark.isReliable());
+            WriteAheadFile.checkAll(folder, seal, mark.isReliable());
         } catch (RocksDBException e) {
             throw DamageException.from(e);
         }
@@ -122,7 +126,7 @@ final class Database implements AutoCloseable {
         try (org.rocksdb.WriteBatch joined = new org.rocksdb.WriteBatch(encodedBytes(batches));
                 WriteOptions how = new WriteOptions()) {
             if (allSynced && kind == StoreKind.LOG) {
-                WriteAheadFile.noteAllSynced(joined);
+                WriteAheadFile.noteAllSynced(joined, seal);
             }
             allSynced = false;
             for (WriteBatch batch : batches) {

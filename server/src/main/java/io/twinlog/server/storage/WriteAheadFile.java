@@ -5,7 +5,9 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.rocksdb.RocksDBException;
@@ -32,6 +34,8 @@ final class WriteAheadFile {
     private static final int START_OF_BATCH = 2;
     private static final int FIRST_ITEM_AT = HEADER + 12;
     private static final int LOG_DATA = 3;
+    /** After the kind comes the item's length, in one byte. */
+    private static final int SEAL_AT = FIRST_ITEM_AT + 2;
 
     private enum Harm {
         NONE,
@@ -41,21 +45,36 @@ final class WriteAheadFile {
         GARBLED
     }
 
+    private static final int SEAL_BYTES = 16;
+
+    private final byte[] seal;
     private final boolean markIsReliable;
     private Harm first = Harm.NONE;
 
-    private WriteAheadFile(boolean markIsReliable) {
+    private WriteAheadFile(byte[] seal, boolean markIsReliable) {
+        this.seal = seal;
         this.markIsReliable = markIsReliable;
     }
 
-    /** Says in an empty batch that every record before it has been synced. RocksDB only logs this. */
-    static void noteAllSynced(WriteBatch batch) throws RocksDBException {
-        batch.putLogData(new byte[0]);
+    /** The start of the database's random id. No client knows it, so no row can pass for one of its notes. */
+    static byte[] sealOf(Path database) throws SuspectFilesException {
+        try {
+            return Arrays.copyOf(Files.readAllBytes(database.resolve("IDENTITY")), SEAL_BYTES);
+        } catch (NoSuchFileException lost) {
+            return new byte[SEAL_BYTES];
+        } catch (IOException e) {
+            throw new SuspectFilesException(e);
+        }
     }
 
-    static void checkAll(Path database, boolean markIsReliable) throws IOException {
+    /** Says in an empty batch that every record before it has been synced. RocksDB only logs this. */
+    static void noteAllSynced(WriteBatch batch, byte[] seal) throws RocksDBException {
+        batch.putLogData(seal);
+    }
+
+    static void checkAll(Path database, byte[] seal, boolean markIsReliable) throws IOException {
         for (Path file : Folders.list(database)) {
-            if (file.toString().endsWith(".log") && new WriteAheadFile(markIsReliable).isDamaged(file)) {
+            if (file.toString().endsWith(".log") && new WriteAheadFile(seal, markIsReliable).isDamaged(file)) {
                 throw new DamageException(file + " has a bad record that no power cut explains");
             }
         }
@@ -95,11 +114,12 @@ final class WriteAheadFile {
         return block.getInt(at) == Integer.rotateRight((int) checksum.getValue(), 15) + CHECKSUM_MASK;
     }
 
-    private static boolean followsSync(ByteBuffer block, int at, int end) {
+    private boolean followsSync(ByteBuffer block, int at, int end) {
         int type = block.get(at + TYPE_AT);
         return (type == WHOLE_BATCH || type == START_OF_BATCH)
-                && at + FIRST_ITEM_AT < end
-                && block.get(at + FIRST_ITEM_AT) == LOG_DATA;
+                && at + SEAL_AT + SEAL_BYTES <= end
+                && block.get(at + FIRST_ITEM_AT) == LOG_DATA
+                && block.slice(at + SEAL_AT, SEAL_BYTES).equals(ByteBuffer.wrap(seal));
     }
 
     private static Harm harmOf(ByteBuffer block, int at, int end) {

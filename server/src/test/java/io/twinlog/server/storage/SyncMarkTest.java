@@ -127,6 +127,20 @@ class SyncMarkTest {
                 .isInstanceOf(DamageException.class);
     }
 
+    @Test
+    void aTornRowThatHoldsAnotherLogIsNoDamage(@TempDir Path other, @TempDir Path log) throws IOException {
+        changeLogBehindItsMark(other, (_, _) -> {});
+        byte[] value = Files.readAllBytes(newestFile(other));
+        Database.create(log, StoreKind.LOG, MEMORY_BYTES);
+        try (Database database = Database.open(log, StoreKind.LOG, MEMORY_BYTES)) {
+            database.write(List.of(new WriteBatch().put(bytes("confirmed"), bytes("v"))), true);
+            database.write(List.of(new WriteBatch().put(bytes("torn"), value)), false);
+        }
+        byte[] whole = Files.readAllBytes(newestFile(log));
+        Files.write(newestFile(log), Arrays.copyOf(whole, whole.length - 100));
+        Database.open(log, StoreKind.LOG, MEMORY_BYTES).close();
+    }
+
     /** The harms are in the key and the length of the last record but one, and in the value of the last. */
     @ParameterizedTest
     @CsvSource({"true, 0", "true, -16", "true, 3000", "false, 0", "false, -16", "false, 3000"})
