@@ -1,5 +1,7 @@
 package io.twinlog.simulation.faults;
 
+import static io.twinlog.simulation.world.Time.SECOND;
+
 import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.simulation.SimulatedCluster;
@@ -35,6 +37,20 @@ public final class Upgrades {
             if (node.isReplica() || dice.chance(0.8)) {
                 cluster.world().after(dice.nextLong(duration), () -> upgrade(node));
             }
+        }
+        old.forEach(this::upgradeIfLeftBehind);
+    }
+
+    /** An era raises the level past the seats that were declared lost, and the manual says to upgrade those. */
+    private void upgradeIfLeftBehind(SimulatedNode node) {
+        int highest = node.settings().cluster().highestLevel();
+        if (cluster.wasDeclaredLost(node)
+                && cluster.nodes().stream()
+                        .anyMatch(other ->
+                                other.running() && other.node().cluster().featureLevel() > highest)) {
+            upgrade(node);
+        } else if (highest < FeatureLevel.HIGHEST) {
+            cluster.world().after(SECOND, () -> upgradeIfLeftBehind(node));
         }
     }
 
