@@ -86,6 +86,8 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 
 ## Testing and measuring
 
+- [Every bug that 0.5.0 took up, and its state](bugs/README.md)
+- [What the fixes of 0.5.0 cost](costs-0.5.md)
 - [The targets of 0.4, met and missed](targets-0.4.md)
 - [The simulator, and whether it has teeth](simulator.md)
 - [Safety rules that no seed pinned](broken-rules.md)

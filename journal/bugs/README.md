@@ -1,0 +1,263 @@
+# Bugs
+
+Each file says how a bug was found, what caused it, and which test shows it. What is left of a bug that is open or partly fixed is in the [known issues](../../README.md#known-issues).
+
+| bug | state |
+| --- | --- |
+| [Any user can take another's client ID, and keys are not salted](b10-any-user-takes-any-id.md) | Open |
+| [The default memory holds 1,175 MiB of tables, and not 1,250](f4-less-room-for-tables.md) | Open |
+| [In a storm of transactions, refusals come after their deadlines](f7-a-storm-of-transactions-ends-late.md) | Open |
+| [Under overload, followers fall behind and many calls are refused](f7-overload-pushes-followers-out.md) | Open |
+| [A machine that is rolled back with its memory loses commits](h10-machine-rolled-back-with-its-memory.md) | Open |
+| [With a thousand clients in one process, calls end late](j8-a-thousand-clients-end-calls-late.md) | Open |
+| [A committed HTTP write is told "unknown" when its answer has no room](k11-http-answer-without-room.md) | Open |
+| [Below feature level 4, a wall clock that comes back ahead expires disk rows](t1-folders-of-0-4-have-no-time.md) | Open |
+| [Nodes that differ in --silence-ms are not ready](unequal-silence-makes-nodes-unready.md) | Open |
+| [One fast clock made the next era lower](h3-one-fast-clock-lowers-the-next-era.md) | Partly fixed |
+| [One slow clock made versions fall after a restore](h3-one-slow-clock-after-a-restore.md) | Partly fixed |
+| [Two histories shared their terms and revisions](h4-two-histories-share-their-counters.md) | Partly fixed |
+| [After a power cut, a bad bit passed for a torn tail](h8-bad-bit-passes-for-a-torn-tail.md) | Partly fixed |
+| [A machine from before the cluster grew serves alone](h10-folder-from-before-the-cluster-grew.md) | Partly fixed |
+| [The rows of a lost answer could not be read after a change of the schema](s9-a-lost-answer-is-unreadable.md) | Partly fixed |
+| [`revoke` reported success while a cut-off node honoured the token](x2-revoke-succeeds-past-a-cut-off-node.md) | Partly fixed |
+| [A deleted user's connection got the roles of a later user of that name](c8-deleted-user-gets-a-later-users-roles.md) | Partly fixed |
+| [A node that gets SIGTERM while it starts exits with 143](early-sigterm-exits-with-143.md) | Partly fixed |
+| [Folders that a majority left on its old machines pass for current](folders-left-on-the-old-machines.md) | Partly fixed |
+| [Connected clients lost messages while Twinlog was down](b1-connected-clients-depend-on-twinlog.md) | Fixed |
+| [Logins blocked the broker's threads](b1-logins-block-the-brokers-threads.md) | Fixed |
+| [A client that sent and left lost its message at its user's limit on sessions](b2-send-and-leave-at-the-session-limit.md) | Fixed |
+| [The message of a client that sent and left was lost](b2-send-and-leave.md) | Fixed |
+| [An ID that Artemis assigned was live twice](b3-assigned-id-is-live-twice.md) | Fixed |
+| [An ID whose row was deleted was live twice](b3-deleted-row-is-live-twice.md) | Fixed |
+| [With the table of clients dropped, every CONNECT failed](b3-dropped-clients-table.md) | Fixed |
+| [A drop of the table of clients ended a broker that may not create it](b3-dropped-table-ends-a-narrowed-broker.md) | Fixed |
+| [A client that another plugin or a router refused had displaced the owner](b4-another-plugin-refuses-after-the-takeover.md) | Fixed |
+| [A client that another plugin turned away by closing its connection evicted the owner](b4-client-that-a-plugin-disconnects-evicts.md) | Fixed |
+| [A client that Artemis refused had displaced the owner](b4-refused-client-displaces-the-owner.md) | Fixed |
+| [A CONNECT that was refused in an outage displaced the owner later](b4-refused-in-an-outage.md) | Fixed |
+| [An acceptor with no clients closed the rightful owner](b5-an-idle-acceptor-closes-the-owner.md) | Fixed |
+| [A CONNECT whose socket had closed evicted the device's next connection](b5-closed-connect-evicts.md) | Fixed |
+| [The plugin took IDs over although `allowLinkStealing` was false](b5-link-stealing-is-forbidden.md) | Fixed |
+| [In an Artemis cluster, overlapping connections both died](b5-overlapping-connects-both-die.md) | Fixed |
+| [A CONNECT that Artemis took long over evicted the next one](b5-slow-connect-evicts.md) | Fixed |
+| [The clean-up was skipped for a device that left during a reset](b6-clean-up-skipped-after-a-reset.md) | Fixed |
+| [An ID with many subscriptions could never be admitted again](b6-clean-up-too-large.md) | Fixed |
+| [An admission that committed late was never released](b6-late-admission-is-never-released.md) | Fixed |
+| [A release was given up when a column was renamed](b6-release-abandoned-after-a-rename.md) | Fixed |
+| [After a restore a broker refused everyone](b7-broker-refuses-all-after-a-restore.md) | Fixed |
+| [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | Fixed |
+| [`rotate --retire --to` dropped every device](b7-rotation-drops-every-device.md) | Fixed |
+| [One deaf device stopped the tutorial broker's evictions](b8-tutorial-broker-blocks.md) | Fixed |
+| [A long user name was reported as a bad client ID](b9-long-user-name.md) | Fixed |
+| [Devices that fitted did not fit after a reset](b11-rows-grow-when-put-back.md) | Fixed |
+| [A bad MANIFEST spread by checkpoint and backup](d1-bad-manifest-spreads.md) | Fixed |
+| [The source of a damaged copy was never told](d1-source-of-a-bad-copy-is-never-told.md) | Fixed |
+| [Hung reads went unnoticed](d2-hung-reads-go-unnoticed.md) | Fixed |
+| [A leader with a bad disk never handed over](d2-sick-leader-never-hands-over.md) | Fixed |
+| [Freeing the leader's disk first stopped memory transactions](d3-freed-leader-gives-up-the-lead.md) | Fixed |
+| [A full disk stopped reads](d3-full-disk-stops-reads.md) | Fixed |
+| [A failed listing of a folder stopped the node](d4-failed-listing-stops-the-node.md) | Fixed |
+| [A full disk filled the heap over many failovers](d5-full-disk-fills-the-heap.md) | Fixed |
+| [A long log filled the heap at each start](d5-long-log-fills-the-heap.md) | Fixed |
+| [recover missed damage in the head of the log](d6-recover-misses-a-bad-identity.md) | Fixed |
+| [recover passed over a whole log](d6-recover-passes-over-a-log.md) | Fixed |
+| [A folder that was emptied under its node was then refused](d7-emptied-folder-is-refused.md) | Fixed |
+| [An emptied folder that kept `lost+found` was then refused](d7-emptied-volume-is-refused.md) | Fixed |
+| [One failed look-up deleted the database](d8-failed-look-up-deletes-the-database.md) | Fixed |
+| [A node forgot that it differed](d9-verdict-of-divergence-is-forgotten.md) | Fixed |
+| [Rebooted followers deposed a working leader](f1-rebooted-followers-depose-the-leader.md) | Fixed |
+| [A saturated lock manager handed over for packet loss that was not there](f2-a-busy-follower-passes-for-packet-loss.md) | Fixed |
+| [The lead moved although every machine was becoming lossy](f2-spreading-loss-moves-the-lead.md) | Fixed |
+| [The crowd once took a node past its memory](f3-the-crowd-passes-its-memory.md) | Fixed |
+| [A flush had one second, however slow the host was said to be](f3-the-limit-on-a-flush-ignores-the-silence.md) | Fixed |
+| [Batched delivery sent more appends than its test first allowed](f4-a-spare-follower-gets-every-append.md) | Fixed |
+| [The test of a starved loop had been made easier](f4-a-starved-loop-was-made-later.md) | Fixed |
+| [The fault runner passed a run in which it had skipped scenarios](f5-a-run-passes-with-skipped-scenarios.md) | Fixed |
+| [The wave leaves some answers unchecked at a reset, and passes](f5-answers-beside-an-erased-call-go-unchecked.md) | Fixed |
+| [Four checks of the simulator excused too much](f5-checks-that-excused-too-much.md) | Fixed |
+| [The seeds lacked several faults, and guarded only feature level 2](f5-faults-that-no-seed-had.md) | Fixed |
+| [No test guarded the row cache's gate, or a bucket's second look at the directory](f5-rules-that-no-test-guarded.md) | Fixed |
+| [No test saw the expiry clock keep an earlier lock manager's samples](f5-samples-of-an-earlier-lock-manager.md) | Fixed |
+| [The manual disagreed with itself](f6-the-manual-disagrees-with-itself.md) | Fixed |
+| [One lucky turn opened a client's window too far](f7-a-lucky-turn-opens-the-window.md) | Fixed |
+| [Four tests passed only on most seeds](f7-tests-that-pass-by-their-seed.md) | Fixed |
+| [A starved lock manager kept the lead](f8-a-starved-lock-manager-keeps-the-lead.md) | Fixed |
+| [Old disks vouched for each other](h1-old-disks-vouch-for-each-other.md) | Fixed |
+| [A folder from before its disk was replaced passed for rebooted](h2-folder-from-before-a-replacement.md) | Fixed |
+| [A folder that a move left behind passed for current](h2-folder-left-behind-by-a-move.md) | Fixed |
+| [The epoch went down after folders were put back](h3-epoch-goes-down-after-restored-folders.md) | Fixed |
+| [Restored folders whose disks had been rebuilt never went on](h3-restored-disks-that-were-rebuilt.md) | Fixed |
+| [A lost seat's last commit was overwritten without notice](h4-lost-seats-last-commit-is-overwritten.md) | Fixed |
+| [Disks went back under live memory tables](h5-disks-go-back-under-live-memory-tables.md) | Fixed |
+| [Clients and replicas held on to a history that had gone back](h6-clients-and-replicas-outlive-the-history.md) | Fixed |
+| [Folders from before level 4 went back without an era](h6-folders-from-before-level-4.md) | Fixed |
+| [A node served the folder of a cluster of one seat](h7-folder-of-a-smaller-cluster.md) | Fixed |
+| [A second restore was drawn into the cluster that it replaced](h9-second-restore-joins-the-first.md) | Fixed |
+| [Two histories that met were mixed, or stopped every node](h10-two-histories-meet.md) | Fixed |
+| [`disk-restored` in a settings file outlived its start](h11-disk-restored-outlives-its-start.md) | Fixed |
+| [A step's handle gave another row's value](j1-a-handle-reads-another-row.md) | Fixed |
+| [A reused array changed earlier writes](j2-a-reused-array-changes-earlier-writes.md) | Fixed |
+| [The manual's sweep deleted every disk queue after a reset](j3-the-sweep-deletes-every-queue.md) | Fixed |
+| [An error in a callback halted an embedded node](j4-a-callbacks-error-halts-the-embedded-node.md) | Fixed |
+| [An `onlyWhile` condition that threw stopped the whole client](j5-a-condition-that-throws.md) | Fixed |
+| [Calls hung for ever after an embedded node ended](j6-calls-hang-after-an-embedded-kill.md) | Fixed |
+| [One node's refusal ended watches and mirrors for good](j7-one-refusal-ends-a-client.md) | Fixed |
+| [A prepared write that was refused for a passing reason stayed refused](j8-a-prepared-write-stays-refused.md) | Fixed |
+| [An asynchronous transaction whose function never finished had no deadline](j8-a-transaction-has-no-deadline.md) | Fixed |
+| [Opening a mirror had no deadline](j8-opening-a-mirror-has-no-deadline.md) | Fixed |
+| [A mirror and the cluster disagreed on a key](j9-a-mirror-and-the-cluster-disagree-on-a-key.md) | Fixed |
+| [A failed start leaked files](j10-failed-start-leaks-files.md) | Fixed |
+| [An embedded kill() waited for an earlier close()](j10-kill-waits-for-close.md) | Fixed |
+| [A planned stop ended HTTP watches with a final error](j11-a-stop-ends-a-watch-for-good.md) | Fixed |
+| [A double that was written `-0` lost its sign](j12-minus-zero-loses-its-sign.md) | Fixed |
+| [The repeat of a committed keyed request was told that it was not applied](k1-repeat-fails-on-its-own-effect.md) | Fixed |
+| [A keyed HTTP request was "not applied" once its table had changed](k1-repeat-no-longer-fits-its-table.md) | Fixed |
+| [The repeat of a keyed, paged count got no answer once its index and column were dropped](k1-repeated-count-gets-no-answer.md) | Fixed |
+| [A keyed disk write ran twice, because its record was in memory](k2-record-in-memory-for-a-disk-write.md) | Fixed |
+| [A keyed disk write ran twice after a reset with fast clocks](k3-key-forgotten-after-a-reset-with-fast-clocks.md) | Fixed |
+| [Keyed deletes that returned their rows filled the memory tables](k4-keyed-takes-pass-the-share.md) | Fixed |
+| [The notes after keyed commits passed the records' share](k4-notes-pass-the-share.md) | Fixed |
+| [One caller's keyed requests used up the share of records for all](k4-one-caller-takes-the-whole-share.md) | Fixed |
+| [One caller's keyed requests filled the memory tables for everybody](k4-records-of-keys-fill-the-tables.md) | Fixed |
+| [A key in quotes could run twice during an upgrade from 0.4.0](k5-quoted-key-in-a-rolling-upgrade.md) | Fixed |
+| [A key in quotes was another key](k5-quoted-key-is-another-key.md) | Fixed |
+| [A repeated keyed renewal said that an ended lease lasts](k5-renewal-answered-from-its-key.md) | Fixed |
+| [Copies of a keyed request that came at once got `unknown_outcome`](k6-copies-run-out-of-watches.md) | Fixed |
+| [A keyed lease grant that never ran stayed unknown for five minutes](k6-key-taken-by-work-that-never-ran.md) | Fixed |
+| [A `KeyedCall` that was run again had no time](k6-keyed-call-has-one-deadline.md) | Fixed |
+| [A keyed request that aborted with certain words never ended](k7-abort-in-the-words-of-a-used-key.md) | Fixed |
+| [A first time to live on a full schema was `unavailable` for ever](k7-first-ttl-on-a-full-schema.md) | Fixed |
+| [A keyed write with a timeout of 1 s ended after 10](k7-keyed-write-outlasts-its-deadline.md) | Fixed |
+| [A body that could not be read used up its key](k8-unreadable-body-uses-up-its-key.md) | Fixed |
+| [A resent write was unknown when the new lock manager had no room for its program](k9-resent-write-without-room-for-its-program.md) | Fixed |
+| [`createIndex` said "not applied" of an index that existed](k10-create-index-says-not-applied.md) | Fixed |
+| [`onlyWhile` gave "unknown" for a commit whose record was there](k11-only-while-gives-unknown.md) | Fixed |
+| [A client that was away for 2 s lost its outcomes when others filled the room](k11-records-are-dropped-early.md) | Fixed |
+| [Two programs in one transaction stopped the nodes](n1-two-programs-stop-the-nodes.md) | Fixed |
+| [A read of rows with added columns filled the heap](n2-added-defaults-fill-the-heap.md) | Fixed |
+| [Plans copied parts of the schema](n3-plans-copy-the-schema.md) | Fixed |
+| [The keys that a run missed on disk filled the heap](n4-missed-keys-fill-the-heap.md) | Fixed |
+| [Locks on keys of many columns filled the heap](n5-locks-on-wide-keys-fill-the-heap.md) | Fixed |
+| [The locks that runs needed filled the heap](n5-needed-locks-fill-the-heap.md) | Fixed |
+| [Resting transactions kept their scratch](n6-resting-transactions-keep-scratch.md) | Fixed |
+| [Loading long index entries ahead filled the heap](n7-entries-loaded-ahead-fill-the-heap.md) | Fixed |
+| [A flood of status requests filled the heap](n8-status-requests-fill-the-heap.md) | Fixed |
+| [Slow HTTP readers filled the heap](n9-slow-http-readers-fill-the-heap.md) | Fixed |
+| [Index builds that waited took the tables past their limit](n10-waiting-builds-pass-the-memory-limit.md) | Fixed |
+| [Long disk keys took a node past its memory](n11-long-disk-keys-pass-the-memory.md) | Fixed |
+| [Ranges with one start froze a node](n12-ranges-with-one-start-freeze-a-node.md) | Fixed |
+| [Scans over rows that were just deleted froze a node](n12-scans-over-deleted-rows-freeze-a-node.md) | Fixed |
+| [The rows of an ended lease stayed for ever](n13-rows-of-an-ended-lease-stay.md) | Fixed |
+| [A memory transaction's read waited for a lock](n14-a-read-waits-for-a-lock.md) | Fixed |
+| [A lock manager that was cut off served no stale disk rows](n15-a-deposed-node-serves-no-stale-disk-rows.md) | Fixed |
+| [Two nulls joined to a null](n16-two-nulls-join-to-null.md) | Fixed |
+| [The default memory took a whole container, or missed its limit](n17-the-default-memory-takes-the-whole-container.md) | Fixed |
+| [Many transactions of 300 reads collapsed](n18-transactions-of-300-reads-collapse.md) | Fixed |
+| [Table ids filled the heap](n19-table-ids-fill-the-heap.md) | Fixed |
+| [A condition took a large int64 for the nearest double](n20-an-int64-is-compared-as-a-double.md) | Fixed |
+| [The manual promised that a minority of the nodes would stop](o1-a-minority-waits-to-stop.md) | Fixed |
+| [A node that waited to stop took a firewall's reject for a death](o1-a-reject-passes-for-a-death.md) | Fixed |
+| [A program that closed its embedded nodes in turn hung](o1-embedded-nodes-closed-in-turn-hang.md) | Fixed |
+| [A planned stop lost the memory tables](o1-planned-stop-loses-the-memory-tables.md) | Fixed |
+| [Two backups to one file shared a draft](o2-overlapping-backups-share-a-draft.md) | Fixed |
+| [A seat was added at a wrong address](o3-seat-added-at-a-wrong-address.md) | Fixed |
+| [Two orders at once took a seat away](o4-two-orders-take-a-seat-away.md) | Fixed |
+| [A seat that returned at a new address was out of reach](o5-returned-seat-is-out-of-reach.md) | Fixed |
+| [A removal counted on a disk that filled while idle](o6-removal-counts-on-a-disk-that-filled-while-idle.md) | Fixed |
+| [A removal counted on a full disk](o6-removal-counts-on-a-full-disk.md) | Fixed |
+| [mayLoseOne ignored a cut between followers](o7-may-lose-one-ignores-cuts.md) | Fixed |
+| [Commands denied a working lock manager](o8-commands-deny-a-lock-manager.md) | Fixed |
+| [seats remove and replace could not be repeated](o8-seat-orders-cannot-be-repeated.md) | Fixed |
+| [A seats lost that was not enough said only "no leader"](o8-seats-lost-says-too-little.md) | Fixed |
+| [`seats lost` failed if every running disk was old](o8-seats-lost-with-only-old-disks.md) | Fixed |
+| [backup exited with 1 when no node could serve it](o9-backup-exit-code.md) | Fixed |
+| [A missing --tls-ca read as "no node is answering"](o9-missing-tls-ca.md) | Fixed |
+| [A node stopped where Unsafe is denied](o9-node-needs-unsafe.md) | Fixed |
+| [A release that was unpacked over another mixed their jars](o9-releases-are-mixed.md) | Fixed |
+| [One change that renamed a column and added its name again added nothing](s1-rename-and-add.md) | Fixed |
+| [An add that made its row ignored the column's default](s2-an-add-ignores-the-default.md) | Fixed |
+| [An import wiped a column that was added while it ran](s3-an-import-wipes-an-added-column.md) | Fixed |
+| [An export or import changed column half way](s4-export-and-import-change-column.md) | Fixed |
+| [A listing skipped rows when its order changed](s5-a-listing-skips-rows.md) | Fixed |
+| [A program from `toProgram` continued a scan in a replaced table, and committed](s6-a-bare-program-scans-a-replaced-table.md) | Fixed |
+| [A transaction that caught the error of a continued scan committed](s6-a-caught-scan-error-commits.md) | Fixed |
+| [A continued scan went on in a replaced table, and committed](s6-a-continued-scan-commits-in-a-replaced-table.md) | Fixed |
+| [A mirror said that a row was absent after a rename](s7-a-mirror-goes-empty-after-a-rename.md) | Fixed |
+| [An HTTP watch with a prefix got 404 when it resumed after a drop](s8-a-prefix-is-read-by-the-present-schema.md) | Fixed |
+| [A watch that resumed after a drop skipped the table's last changes](s8-a-watch-skips-the-last-changes.md) | Fixed |
+| [A listing went on from a lost answer in the order of another index](s9-a-lost-page-takes-a-new-index.md) | Fixed |
+| [A keyed request's repeated answer had later column names](s9-kept-answer-gets-later-names.md) | Fixed |
+| [A repeated answer had the newest names if its first client died at the commit](s9-kept-answer-of-a-client-that-died.md) | Fixed |
+| [A watch's old changes got the later names of their columns](s9-old-changes-get-later-names.md) | Fixed |
+| [A client of 0.3.0 misread changed tables, and mislabelled backups](s10-a-client-of-0-3-misreads-changed-tables.md) | Fixed |
+| [The first stale HTTP read on a cut-off node failed](s11-a-stale-http-read-needs-the-lock-manager.md) | Fixed |
+| [Disk rows expired early if the clocks came back ahead together](t1-most-clocks-come-back-ahead.md) | Fixed |
+| [One wrong wall clock expired every disk row](t1-one-wrong-clock-expires-every-row.md) | Fixed |
+| [One clock that was put right expired every disk row](t1-two-majorities-of-clocks.md) | Fixed |
+| [Rows that were exported and imported never expired](t2-import-ends-expiry.md) | Fixed |
+| [A whole imported row kept a time to live](t2-imported-row-keeps-a-time-to-live.md) | Fixed |
+| [A locked range of an index held up its table's expiry](t3-locked-index-range-stops-expiry.md) | Fixed |
+| [One locked row held up the expiry of its table, or the sweep of its lease](t3-one-locked-row-stops-expiry.md) | Fixed |
+| [Disk rows expired more slowly than they were written](t4-disk-rows-expire-too-slowly.md) | Fixed |
+| [A keyed request's kept error quoted dropped values](x1-a-kept-error-quotes-dropped-values.md) | Fixed |
+| [A writer could stop nodes with a bad record of its own key](x1-bad-record-stops-the-nodes.md) | Fixed |
+| [A dropped column's values reached later readers](x1-dropped-column-is-sent.md) | Fixed |
+| [Dropped columns, and kept rows of dropped tables, were in later backups](x1-dropped-values-are-in-backups.md) | Fixed |
+| [A kept answer outlived its table, or the right to read it](x1-kept-answer-outlives-its-rights.md) | Fixed |
+| [A node with a full disk honoured a revoked token](x2-node-that-cannot-read-the-credentials.md) | Fixed |
+| [`revoke` took a refusal of its own token for a confirmation](x2-refusal-passes-for-a-confirmation.md) | Fixed |
+| [A removed seat honoured a revoked token for ever](x2-removed-seat-honours-a-token.md) | Fixed |
+| [A node that returned showed newer rows to a revoked token](x2-returning-node-shows-newer-rows.md) | Fixed |
+| [Folders that were put back brought revoked tokens back](x3-old-folders-bring-revoked-tokens-back.md) | Fixed |
+| [A restore brought revoked tokens back, with no word](x3-restore-brings-revoked-tokens-back.md) | Fixed |
+| [Folders that two releases restored founded one cluster with different rows](x3-two-releases-restore-one-backup.md) | Fixed |
+| [One credential with a time to live locked out all later ones](x4-expiring-credential-locks-out-later-ones.md) | Fixed |
+| [A new token went into a file that everyone could read](x5-token-in-a-file-that-everyone-can-read.md) | Fixed |
+| [A `seats lost` that failed later reset a healthy cluster](a-failed-order-leaves-an-era.md) | Fixed |
+| [A heap that was full for a moment left a mirror wrong for good](a-full-heap-leaves-a-mirror-wrong.md) | Fixed |
+| [A read ignored what its program assumed of the schema](a-read-ignores-what-it-assumes.md) | Fixed |
+| [A second `onlyWhile` dropped the first](a-second-condition-drops-the-first.md) | Fixed |
+| [A torn row that held a copy of a log passed for damage](a-stored-log-passes-for-damage.md) | Fixed |
+| [A grant of more rights ended that credential's HTTP requests](a-wider-grant-ends-http-requests.md) | Fixed |
+| [An empty reply stopped a copy of the memory tables](an-empty-reply-stops-a-copy.md) | Fixed |
+| [An era that began before the first epoch ended that epoch at once](an-era-at-the-founding-resets-twice.md) | Fixed |
+| [After a restore of folders in an upgrade, a later hand-over emptied the memory tables](an-era-under-an-old-leader.md) | Fixed |
+| [During an upgrade, a node of 0.4.0 refused the `next` of a newer node](an-old-node-refuses-a-new-page-mark.md) | Fixed |
+| [After a change of authority a broker refused everyone](authority-is-read-once.md) | Fixed |
+| [A backup waited without end on a node whose disk hung](backup-waits-on-a-hung-disk.md) | Fixed |
+| [A user with a binary key had no roles after it was deleted and added again](binary-key-has-no-roles-after-a-delete.md) | Fixed |
+| [Without link stealing, another broker refused a device that had just disconnected](c2-id-is-refused-after-a-disconnect.md) | Fixed |
+| [Without link stealing, a broker's pause let a second client evict the first](c3-pause-lets-a-second-client-evict-the-first.md) | Fixed |
+| [Without epoll, a CONNECT whose socket had closed evicted the device's next connection](c4-closed-connect-evicts-without-epoll.md) | Fixed |
+| [A colocated backup made a broker drop its devices in an outage](c5-colocated-backup-drops-devices.md) | Fixed |
+| [Clients past a user's limit on sessions evicted the owners of their IDs](c6-session-limit-evicts-owners.md) | Fixed |
+| [A disabled user was let in over STOMP for up to a second](c9-disabled-user-is-let-in-for-a-second.md) | Fixed |
+| [`certs` signed with the key of another authority](certs-signs-with-the-wrong-key.md) | Fixed |
+| [A key of a dropped table stayed in the store's manifest](dropped-key-stays-in-the-manifest.md) | Fixed |
+| [Full links carried two thirds of what they could](full-links-recover-slowly.md) | Fixed |
+| [A huge --lost-after-silence-ms stopped the lock manager](huge-lost-after-silence-stops-the-node.md) | Fixed |
+| [An ID stayed live twice while the memory tables were full](id-is-live-twice-while-tables-are-full.md) | Fixed |
+| [A founder that served alone kept its memory tables](lone-founder-keeps-its-memory-tables.md) | Fixed |
+| [mayLoseOne counted a disk that was far behind](may-lose-one-counts-a-disk-that-is-behind.md) | Fixed |
+| [A bug in the check of a request could stop the nodes](n-a-bug-in-a-check-stops-the-nodes.md) | Fixed |
+| [A failed index build never ended on a full schema](n-a-failed-build-on-a-full-schema-never-ends.md) | Fixed |
+| [A flood of requests for the metrics deposed the lock manager](n-a-flood-of-scrapes-deposes-the-lock-manager.md) | Fixed |
+| [An entry larger than the window restarted every copy](n-a-large-entry-restarts-every-copy.md) | Fixed |
+| [A program full of keyed records froze the lock manager](n-a-program-of-records-freezes-a-node.md) | Fixed |
+| [Each worker's map of leases was left out of the heap's sum](n-each-worker-keeps-a-map-of-leases.md) | Fixed |
+| [Writes that waited for a spare node stopped their client's other calls](n-held-back-writes-stop-their-client.md) | Fixed |
+| [Checks against long range locks froze the lock manager](n-long-range-locks-freeze-a-node.md) | Fixed |
+| [One call could take a majority with heap that nothing counted](n-one-call-takes-a-majority.md) | Fixed |
+| [Failures that waited for the log were not paid for](n-waiting-failures-are-not-paid-for.md) | Fixed |
+| [A seat that was added refused every token but root's](op1-added-seat-refuses-every-token.md) | Fixed |
+| [The alert for awaited seats could not fire for a scraper with a token of its own](op3-alert-for-awaited-seats-needs-root.md) | Fixed |
+| [An upgrade ended the tokens past a new limit](op3-upgrade-ends-tokens-past-a-new-limit.md) | Fixed |
+| [Backups that were broken off went on working side by side](op5-aborted-backups-pile-up.md) | Fixed |
+| [Many credentials stopped every node, at each start too](op7-many-credentials-fill-the-heap.md) | Fixed |
+| [Colocated brokers got no backup](plugin-is-not-serializable.md) | Fixed |
+| [The plugin outlived its broker](plugin-outlives-its-broker.md) | Fixed |
+| [Two recovered folders could found one cluster](recovered-folders-found-one-cluster.md) | Fixed |
+| [A restored founder overruled the intact majority](restored-founder-overrules-the-majority.md) | Fixed |
+| [Watches that resumed over large deletes froze node after node](resumed-watches-freeze-a-node.md) | Fixed |
+| [A move of a seat was done and not recorded](seat-move-is-not-recorded.md) | Fixed |
+| [A move of a seat returned before its node was there](seat-move-returns-too-soon.md) | Fixed |
