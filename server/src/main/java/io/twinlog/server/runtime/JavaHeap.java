@@ -1,9 +1,12 @@
 package io.twinlog.server.runtime;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.ThreadMXBean;
 import io.twinlog.core.port.HeapGauge;
 import io.twinlog.core.port.NodeLog;
 import java.lang.management.ManagementFactory;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.slf4j.Logger;
 
 /**
@@ -21,6 +24,11 @@ final class JavaHeap implements HeapGauge {
 
     /** While the heap stays nearly full, it rests for so many times as long as its last collection took. */
     private static final int RESTS_PER_COLLECTION = 5;
+
+    private static final boolean IGNORES_GC =
+            Boolean.parseBoolean(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                    .getVMOption("DisableExplicitGC")
+                    .getValue());
 
     private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private final Runtime runtime = Runtime.getRuntime();
@@ -40,7 +48,7 @@ final class JavaHeap implements HeapGauge {
     private synchronized boolean review() {
         long start = System.nanoTime();
         if (nearlyFull ? start - restUntilNanos >= 0 : freeBytes() < COLLECT_BELOW_BYTES) {
-            System.gc();
+            collect();
             long free = freeBytes();
             long end = System.nanoTime();
             restUntilNanos = end + RESTS_PER_COLLECTION * (end - start);
@@ -50,6 +58,20 @@ final class JavaHeap implements HeapGauge {
             nearlyFull = free < NEEDED_BYTES;
         }
         return nearlyFull;
+    }
+
+    /** An application's flags may make {@link System#gc} do nothing. They do not apply to the diagnostic command. */
+    private static void collect() {
+        if (!IGNORES_GC) {
+            System.gc();
+            return;
+        }
+        try {
+            ManagementFactory.getPlatformMBeanServer()
+                    .invoke(new ObjectName("com.sun.management:type=DiagnosticCommand"), "gcRun", null, null);
+        } catch (JMException e) {
+            LOG.warn("The heap could not be collected, so its garbage counts as used", e);
+        }
     }
 
     /** Garbage counts as used. */

@@ -189,7 +189,11 @@ class TwinlogServerTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"-XX:+UseParallelGC -Xmn96m -XX:SurvivorRatio=10 -XX:-UseAdaptiveSizePolicy", "-XX:+UseG1GC"})
+            strings = {
+                "-XX:+UseParallelGC -Xmn96m -XX:SurvivorRatio=10 -XX:-UseAdaptiveSizePolicy",
+                "-XX:+UseG1GC",
+                "-XX:+UseG1GC -XX:+DisableExplicitGC"
+            })
     void aHeapIsFoundNearlyFullBeforeItRunsOutAndNotForItsGarbage(String collector) throws Exception {
         runInOwnJvm(FillingHeap.class, ("-Xms352m -Xmx352m " + collector).split(" "));
     }
