@@ -30,13 +30,6 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 final class DiskCommits implements DiskLog {
     private static final int MAX_UNSETTLED = 50_000;
-    /** Unconfirmed results up to this size are taken even when those of others fill the budget. */
-    private static final int SMALL_RESULT_BYTES = 1024;
-
-    private static final long SMALL_RESULTS_BYTES = 8 << 20;
-
-    /** What a node keeps for an outcome beside its result. */
-    private static final int OUTCOME_BYTES = 128;
 
     /** A commit that is on its way. The writes and the result are left out, since the log has its own copy of them. */
     private static final class Pending {
@@ -64,6 +57,7 @@ final class DiskCommits implements DiskLog {
     private final Sequencer sequencer;
     private final LockTable locks;
     private final Room room;
+    private final OutcomeRoom outcomeRoom;
 
     /** For each client, a number that none of its disk commits is above. */
     private final Long2LongHashMap highestSequences = new Long2LongHashMap(0);
@@ -72,12 +66,15 @@ final class DiskCommits implements DiskLog {
     private final Deque<Proposal> toPropose = new ArrayDeque<>();
     private final Long2ObjectHashMap<Pending> byIndex = new Long2ObjectHashMap<>();
     private long publishedThrough;
-    private volatile long outcomeBytes;
     private volatile String trouble = "";
 
     DiskCommits(EngineContext context, long registration, Sequencer sequencer, LockTable locks, Room room) {
         this.room = room;
         context.disk().outcomes().keySet().forEach(this::noteSequence);
+        this.outcomeRoom = new OutcomeRoom(context.settings().pendingBytes());
+        context.disk()
+                .outcomes()
+                .forEach((call, outcome) -> outcomeRoom.take(call.clientId(), outcome.result().length));
         this.context = context;
         this.registration = registration;
         this.sequencer = sequencer;
@@ -102,23 +99,32 @@ final class DiskCommits implements DiskLog {
     }
 
     @Override
-    public void checkRoom(int resultBytes) {
+    public void checkRoom(long clientId, int resultBytes) {
         String why = trouble;
-        long extraBytes = resultBytes <= SMALL_RESULT_BYTES ? SMALL_RESULTS_BYTES : 0;
         if (!why.isEmpty()) {
             throw ErrorCode.OVERLOADED.failure("nothing can commit on disk, because " + why);
-        } else if (outcomeBytes > context.settings().pendingBytes() + extraBytes) {
+        } else if (!outcomeRoom.admits(clientId, resultBytes)) {
             throw ErrorCode.OVERLOADED.failure(
                     "too many results of disk commits wait for their clients to confirm them");
         }
+    }
+
+    @Override
+    public void takeRoom(long clientId, int resultBytes) {
+        // The store's own work leaves no outcome.
+        if (clientId != 0) {
+            outcomeRoom.take(clientId, resultBytes);
+        }
+    }
+
+    OutcomeRoom outcomeRoom() {
+        return outcomeRoom;
     }
 
     /** Tells the workers what room the stages after the publish have. */
     private void noteRoom() {
         trouble = context.logs().diskTrouble();
         DiskState disk = context.disk();
-        outcomeBytes =
-                disk.outcomeBytes() + (long) OUTCOME_BYTES * disk.outcomes().size();
         context.diskLine()
                 .setOpen(disk.outboxBytes() <= context.settings().pendingBytes() / 2
                         && disk.unwrittenBytes() <= context.settings().pendingBytes() / 2

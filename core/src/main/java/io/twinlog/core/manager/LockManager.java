@@ -48,7 +48,7 @@ public final class LockManager {
         sequencer = new Sequencer(context, registration, locks, room);
         diskCommits = new DiskCommits(context, registration, sequencer, locks, room);
         diskCommits.publish();
-        settler = new Settler(context, registration);
+        settler = new Settler(context, registration, new Orphans(context, sequencer), diskCommits.outcomeRoom());
         ownCalls = new OwnCalls(context.workers().getLast());
         sessions = new SessionKeeper(context, registration, sequencer, diskCommits, room);
         resends = new Resends(context, sequencer, diskCommits);

@@ -16,14 +16,15 @@ import org.jspecify.annotations.Nullable;
  * outlasts the time between failovers would never end.
  *
  * <p>The notes are rows of {@link TableRef#NOTES}. No transaction uses that table, so they are written without locks,
- * and even when the memory tables are full. There is at most one for each lease, session and index.
+ * and even when the memory tables are full. There is at most one for each lease, client and index.
  */
 final class Notes {
     /** The ordinal is part of each note's key. */
     enum Topic {
         LEASE_SILENCE,
         SESSION_SILENCE,
-        INDEX_BUILD
+        INDEX_BUILD,
+        ORPHAN_SILENCE
     }
 
     private final Sequencer sequencer;

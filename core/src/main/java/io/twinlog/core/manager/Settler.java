@@ -26,8 +26,11 @@ final class Settler {
 
     private final EngineContext context;
     private final long registration;
-    /** Outcomes whose client has no session, and since when. It may yet come back: a reset ends every session. */
-    private Map<CallId, Long> orphans = new HashMap<>();
+    private final Orphans orphans;
+    private final OutcomeRoom room;
+
+    /** The outcomes that the last proposal drops, with the sizes of their results. */
+    private Map<CallId, Integer> leaving = new HashMap<>();
 
     /** Clients that have said goodbye, and so have confirmed everything. */
     private final LongHashSet departed = new LongHashSet();
@@ -38,7 +41,9 @@ final class Settler {
     private long lastIndex;
     private long lastNanos;
 
-    Settler(EngineContext context, long registration) {
+    Settler(EngineContext context, long registration, Orphans orphans, OutcomeRoom room) {
+        this.orphans = orphans;
+        this.room = room;
         this.context = context;
         this.registration = registration;
     }
@@ -74,8 +79,14 @@ final class Settler {
     long poll(long nowNanos) {
         DiskState disk = context.disk();
         // Wait until the last proposal is applied, or the next would name the same outcomes.
-        if (disk.applied() < lastIndex
-                || (disk.outbox().isEmpty() && disk.outcomes().isEmpty())) {
+        if (disk.applied() < lastIndex) {
+            return Long.MAX_VALUE;
+        }
+        if (!leaving.isEmpty()) {
+            leaving.forEach((call, resultBytes) -> room.giveBack(call.clientId(), resultBytes));
+            leaving = new HashMap<>();
+        }
+        if (disk.outbox().isEmpty() && disk.outcomes().isEmpty()) {
             return Long.MAX_VALUE;
         }
         long period = disk.outbox().isEmpty() && disk.outcomeBytes() < FEW_OUTCOME_BYTES
@@ -90,22 +101,16 @@ final class Settler {
         List<Long> positions = takePositions();
         List<CallId> confirmed = new ArrayList<>();
         List<CallId> abandoned = new ArrayList<>();
-        Map<CallId, Long> stillOrphans = new HashMap<>();
-        for (CallId call : disk.outcomes().keySet()) {
+        disk.outcomes().forEach((call, outcome) -> {
             ClientRecord session = outcomes.session(call.clientId());
-            if (departed.contains(call.clientId())) {
-                confirmed.add(call);
-            } else if (session == null) {
-                long since = orphans.getOrDefault(call, nowNanos);
-                stillOrphans.put(call, since);
-                if (nowNanos - since > context.settings().sessionTimeout().toNanos()) {
-                    abandoned.add(call);
-                }
-            } else if (session.isConfirmed(call.sequence())) {
-                confirmed.add(call);
+            boolean isConfirmed =
+                    departed.contains(call.clientId()) || (session != null && session.isConfirmed(call.sequence()));
+            if (isConfirmed || (session == null && orphans.mayGo(call.clientId(), outcome, nowNanos))) {
+                (isConfirmed ? confirmed : abandoned).add(call);
+                leaving.put(call, outcome.result().length);
             }
-        }
-        orphans = stillOrphans;
+        });
+        orphans.endRound(nowNanos);
         departed.clear();
         if (positions.size() + confirmed.size() + abandoned.size() > 0) {
             lastIndex = context.logs()

@@ -127,15 +127,17 @@ public final class Room {
                         memory.expiryClock().nowMillis());
     }
 
-    /**
-     * A dead client's results stay for minutes, so there is as much room again, which is handed out in small parts. The client's own
-     * figure is read only when it can matter, since the loop keeps changing it.
-     */
+    /** The client's own figure is read only when it can matter, since the loop keeps changing it. */
     private boolean hasRoomForOutcome(ClientRecord client, int resultBytes) {
         long total = memory.outcomes().unconfirmedBytes();
         long bytes = (long) OUTCOME_BYTES + resultBytes;
         return total + bytes <= outcomeBytes / 2
-                || client.unconfirmedBytes() + bytes <= (2 * outcomeBytes - total) / SPARE_OUTCOME_PARTS
-                || (total <= 2 * outcomeBytes && Pool.admits(client.unconfirmedBytes(), bytes, total, outcomeBytes));
+                || isWithinShare(client.unconfirmedBytes(), bytes, total, outcomeBytes);
+    }
+
+    /** A dead client's results stay for minutes, so there is as much room again, which is handed out in small parts. */
+    public static boolean isWithinShare(long held, long bytes, long total, long capacity) {
+        return held + bytes <= (2 * capacity - total) / SPARE_OUTCOME_PARTS
+                || (total <= 2 * capacity && Pool.admits(held, bytes, total, capacity));
     }
 }

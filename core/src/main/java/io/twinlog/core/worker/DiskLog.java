@@ -27,7 +27,10 @@ public interface DiskLog {
             Consumer<Reply> caller) {}
 
     /** From any thread. Throws a {@link io.twinlog.protocol.Failure} unless a commit with such a result can be taken now. */
-    void checkRoom(int resultBytes);
+    void checkRoom(long clientId, int resultBytes);
+
+    /** From any thread, for a commit that will be submitted. */
+    void takeRoom(long clientId, int resultBytes);
 
     /** On the loop, once the entries of the memory log hold all that the transaction read. */
     void submit(Commit commit);

@@ -71,8 +71,12 @@ final class LockingRuns {
         return onDisk ? commitOnDisk(call, run, result, answers) : commitInMemory(call, run, result, answers);
     }
 
+    private static long clientIdOf(Call call) {
+        return Objects.requireNonNull(call.binding).clientId();
+    }
+
     private boolean hasRoomOnDisk(Call call, LockingWorkspace run, int resultBytes) {
-        manager.diskLog().checkRoom(resultBytes);
+        manager.diskLog().checkRoom(clientIdOf(call), resultBytes);
         long weight = place.budget.diskLog().capacity() / MOST_DISK_COMMITS + run.commitBytes() + resultBytes;
         boolean room = worker.parked.mayCommitOnDisk(call, weight);
         if (!room) {
@@ -116,10 +120,11 @@ final class LockingRuns {
         }
         long growth = Math.max(0, run.growthBytes());
         manager.room().reserve(growth);
+        manager.diskLog().takeRoom(clientIdOf(call), result.size());
         answers.addDiskCommit(
                 manager.diskLog(),
                 new DiskLog.Commit(
-                        new CallId(Objects.requireNonNull(call.binding).clientId(), call.encoded.sequence()),
+                        new CallId(clientIdOf(call), call.encoded.sequence()),
                         result.toByteArray(),
                         run.schemaChange(),
                         run.takeWrites(),
