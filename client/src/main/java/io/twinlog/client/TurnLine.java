@@ -62,7 +62,9 @@ final class TurnLine {
     boolean advance(int atOnce) {
         long now = client.timing.now();
         for (Turn first = waiting.peek(); first != null; first = waiting.peek()) {
-            if (first.terms.deadline() - now <= Math.min(2 * lastTurnNanos, first.terms.timeout() / 2)) {
+            // One that is alone is tried anyway, since only a turn can show that they have become shorter.
+            long needed = open == 0 && waiting.size() == 1 ? 0 : Math.min(2 * lastTurnNanos, first.terms.timeout() / 2);
+            if (first.terms.deadline() - now <= needed) {
                 waiting.remove().begun.completeExceptionally(Promise.wrap(TwinlogException.of(Call.tooLate(0))));
             } else if (open < atOnce || now - movedAt >= STUCK_NANOS || client.core.isClosed()) {
                 open++;

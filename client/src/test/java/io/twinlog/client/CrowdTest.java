@@ -48,13 +48,34 @@ class CrowdTest extends ScriptedTest {
         for (int caller = 0; caller < 1000; caller++) {
             transactAgainAndAgain();
         }
+        serve(millis);
+        assertThat(commits).isGreaterThan(millis * CALLS_PER_MS / READS * 8 / 10);
+    }
+
+    private void serve(int millis) {
         for (int elapsed = 0; elapsed < millis; elapsed++) {
             for (int served = 0; served < CALLS_PER_MS && !cluster.calls.isEmpty(); served++) {
                 cluster.calls.remove().done(1);
             }
             cluster.pass(1);
         }
-        assertThat(commits).isGreaterThan(millis * CALLS_PER_MS / READS * 8 / 10);
+    }
+
+    private CompletableFuture<Boolean> after(long millis) {
+        CompletableFuture<Boolean> due = new CompletableFuture<>();
+        cluster.schedule(millis * MS, () -> due.complete(true));
+        return due;
+    }
+
+    @Test
+    void oneSlowTurnDoesNotShutOutLaterTransactionsThatHaveNobodyToWaitFor() {
+        var slowUnderLocks = db.transactAsync(tx -> read(tx, READS).thenCompose(all -> after(4000)));
+        serve(5000);
+        assertThat(slowUnderLocks).isCompleted();
+
+        var slowBeforeLocks = db.transactAsync(tx -> after(6000).thenCompose(due -> read(tx, READS)));
+        serve(7000);
+        assertThat(slowBeforeLocks).isCompleted();
     }
 
     /** The time that each refusal takes stands for a process whose processors are saturated. */

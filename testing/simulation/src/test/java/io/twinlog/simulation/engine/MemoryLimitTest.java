@@ -5,6 +5,7 @@ import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
@@ -162,6 +163,19 @@ class MemoryLimitTest extends EngineScenario {
         assertThat(await(keyed("delete", steps -> steps.delete(MEMORY, id("small"))))
                         .version())
                 .isEqualTo(first.version());
+    }
+
+    @Test
+    @KnownBug(journal = "k4-keyed-deletes-of-small-rows", failsWith = "the records of keyed requests fill their share")
+    void soDoManyOfRowsThatAreSmallerThanTheirRecords() {
+        int small = 500;
+        await(keyed("first", steps -> steps.put(MEMORY, id("small"))));
+        load(small, (steps, number) -> steps.put(MEMORY, id("small" + number)));
+        fill();
+        for (int number = 0; number < small; number++) {
+            String key = "small" + number;
+            await(keyed(key, steps -> steps.delete(MEMORY, id(key)).quiet()));
+        }
     }
 
     private static Consumer<Steps> fillerOf(int row) {
