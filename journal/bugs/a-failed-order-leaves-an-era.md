@@ -18,3 +18,4 @@ That took only one node: it would also go on when told that all the others were 
 **Cost.** That one rebuild.
 
 **What is left.** An order that ran out of time may still take effect, if its era reaches the other seats before they have a majority of their own. That is the wait which it was given to end.
+Such an order therefore ends as `unknown_outcome`, and so does a change of seats that has begun.

@@ -25,4 +25,5 @@
 - A machine that is rolled back with its running process, since no reset follows.
 - Histories with over 31 amendments since they parted, or that parted below level 4.
 - Rarely, a node that gave way, was restarted within milliseconds and has emptied its disk takes the roster from another of its old side. It needs another restart.
-- A read replica that took the losing side's roster. It needs a restart.
+
+A read replica of the losing side [exits and says why](a-replica-mixes-two-histories.md).

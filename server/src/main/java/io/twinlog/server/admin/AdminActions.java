@@ -98,7 +98,8 @@ public final class AdminActions implements AdminHandler {
             if (result.done()) {
                 answer.accept(Records.json(new Ordered(epoch(), result.message())));
             } else {
-                connection.send(new Reply.Failed(sequence, epoch(), ErrorCode.UNAVAILABLE, result.message()));
+                ErrorCode code = result.underWay() ? ErrorCode.UNKNOWN_OUTCOME : ErrorCode.UNAVAILABLE;
+                connection.send(new Reply.Failed(sequence, epoch(), code, result.message()));
             }
         };
         switch (command.action()) {

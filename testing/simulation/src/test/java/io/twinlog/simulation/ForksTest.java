@@ -10,8 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ForeignFolderException;
+import io.twinlog.core.port.Lane;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.world.Dice;
+import io.twinlog.simulation.world.PeerPort;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -19,6 +21,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A history goes on from machines that were put back in secret, and later meets the seats that know the other. */
 class ForksTest {
@@ -58,6 +61,40 @@ class ForksTest {
 
         order.getLast().start();
         expectToGiveWay(List.of(order.getLast()), count);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void theMajorityGoesOnThoughAnotherLeadersEntriesComeBeforeItsBeacon(long seed) {
+        start(seed, 3);
+        List<SimulatedNode> majority = cluster.nodesExcept(List.of(cluster.awaitLeader()));
+        SimulatedNode old = majority.getFirst();
+        SimulatedNode holder = cluster.awaitLeader();
+        majority.forEach(SimulatedNode::kill);
+        Runnable snapshot = OldCopies.take(old);
+        byte[] flushes = old.host().tally().read();
+        // The longer log wins the next election.
+        var _ = increment(db, "b", DISK);
+        cluster.runFor(2 * SECOND);
+        old.start();
+        cluster.awaitReady(List.of(old, holder));
+        commit(1);
+        long term = holder.node().cluster().status().disk().term();
+        holder.pause();
+        cluster.isolate(List.of(holder));
+        old.kill();
+        snapshot.run();
+        old.host().tally().write(flushes);
+        long count = work(majority, 1);
+        assertThat(old.node().cluster().status().disk().term()).isEqualTo(term);
+
+        PeerPort port = holder.life().peers();
+        port.setBlocked(Lane.CONTROL, true);
+        cluster.world().after(SECOND / 2, () -> port.setBlocked(Lane.CONTROL, false));
+        cluster.heal();
+        holder.resume();
+
+        expectToGiveWay(List.of(holder), count);
     }
 
     @ParameterizedTest

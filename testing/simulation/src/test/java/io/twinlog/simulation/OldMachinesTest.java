@@ -162,15 +162,22 @@ class OldMachinesTest {
         assertThat(moved.getLast().node().cluster().status().awaitedSeats()).contains("n" + seats);
     }
 
-    @Test
-    void anIntactNodeKeepsItsVoteAgainstAMajorityOfOldCopies() {
-        start(1, 3);
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 23})
+    void anIntactNodeKeepsItsVoteAgainstAMajorityOfOldCopies(long seed) {
+        start(seed, 3);
         List<SimulatedNode> moved = cluster.nodes().subList(0, 2);
         SimulatedNode intact = cluster.nodes().getLast();
         moved.forEach(SimulatedNode::kill);
         List<Runnable> newMachines = moveAndMoveBack(moved);
 
+        if (seed % 2 == 1) {
+            // It then finds the others' entries waiting beside their beacons.
+            intact.pause();
+        }
         cluster.heal();
+        cluster.runFor(2 * SECOND);
+        intact.resume();
         cluster.runFor(10 * SECOND);
 
         assertThat(intact.node().cluster().status().waitingFor()).startsWith("n1, n2 run on old copies");

@@ -9,6 +9,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.simulation.checks.Agreement;
 import java.util.List;
@@ -41,8 +42,8 @@ class RestoredFoldersTest {
         OldCopies.startRestored(old);
         cluster.runFor(3 * SECOND);
 
-        assertThat(cluster.await(cluster.declareLost(old, all.subList(1, 3))).done())
-                .isFalse();
+        assertThat(cluster.await(cluster.declareLost(old, all.subList(1, 3))))
+                .matches(result -> !result.done() && !result.underWay());
 
         assertThat(erasBegun()).isZero();
         cluster.heal();
@@ -65,7 +66,7 @@ class RestoredFoldersTest {
                 all.subList(1, 3).forEach(other -> cluster.network().cut(old.host(), other.host()));
             }
         });
-        assertThat(cluster.await(cluster.declareLost(old, lost)).done()).isFalse();
+        assertThat(cluster.await(cluster.declareLost(old, lost)).underWay()).isTrue();
         assertThat(erasBegun()).isOne();
         old.cutPower();
         cluster.heal();
@@ -137,6 +138,51 @@ class RestoredFoldersTest {
         assertThatThrownBy(() -> cluster.await(cluster.connect().adminAsync("any", "{}")))
                 .as("the answer of the node itself")
                 .hasMessageContaining("takes no operator's requests");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aReplicaStopsAndSaysWhyIfEveryFolderGoesBackInSecret(int resets) {
+        start(1, 3);
+        SimulatedNode replica = cluster.addReplica();
+        replica.start();
+        List<Runnable> snapshots = all.stream().map(OldCopies::take).toList();
+        for (int i = 0; i < resets; i++) {
+            all.forEach(SimulatedNode::kill);
+            all.forEach(SimulatedNode::start);
+            cluster.awaitReady(all);
+        }
+        commit();
+        cluster.runFor(SECOND);
+
+        all.forEach(SimulatedNode::cutPower);
+        snapshots.forEach(Runnable::run);
+        all.forEach(SimulatedNode::start);
+
+        assertThatThrownBy(() -> cluster.runFor(15 * SECOND)).hasMessageContaining("Start this replica again");
+        replica.kill();
+        replica.start();
+        cluster.awaitReady(cluster.nodes());
+    }
+
+    @Test
+    @KnownBug(journal = "a-replica-mixes-two-histories", failsWith = "the epoch after the secret restore")
+    void noEpochIsUsedAgainIfEveryMachineBootsFromASnapshotInSecret() {
+        start(1, 3);
+        List<Runnable> snapshots = all.stream().map(OldCopies::take).toList();
+        all.forEach(SimulatedNode::kill);
+        all.forEach(SimulatedNode::start);
+        cluster.awaitReady(all);
+        long seen = all.getFirst().node().cluster().status().epoch();
+
+        all.forEach(SimulatedNode::cutPower);
+        snapshots.forEach(Runnable::run);
+        all.forEach(SimulatedNode::start);
+
+        cluster.awaitReady(all);
+        assertThat(all.getFirst().node().cluster().status().epoch())
+                .as("the epoch after the secret restore")
+                .isGreaterThan(seen);
     }
 
     private void start(long seed, int seats) {

@@ -69,6 +69,10 @@ public final class DiskSide {
     private int storedLevel;
     private @Nullable Replay replay;
     private long condemnedDisk;
+    /** The seat whose message the member was last offered before any halt at a fork. */
+    private String lastSender = "";
+
+    private long haltedAt = Long.MAX_VALUE;
     /** Damage in the tables that the store itself has not met; empty if none is known. */
     private String unreadDamage = "";
 
@@ -147,7 +151,11 @@ public final class DiskSide {
 
     /** Whether the member may be given this message yet. */
     public boolean admits(String from, Message message) {
-        return member != null && crossing.admits(from, message, member.group.raft, !trust.inDoubt());
+        if (member == null || member.group.raft.fork() != null) {
+            return false;
+        }
+        lastSender = from;
+        return crossing.admits(from, message, member.group.raft, !trust.inDoubt());
     }
 
     /** The seats that run another history on old copies of their disks, if they are a majority. */
@@ -304,8 +312,7 @@ public final class DiskSide {
         Raft raft = member.group.raft;
         String fork = raft.fork();
         if (fork != null) {
-            stopAtFork(new Fork(fork));
-            return 0;
+            return onHalt(fork);
         }
         long next = member.poll();
         boolean fetching = raft.needsCopy() && !writeFailure.lasts();
@@ -318,6 +325,25 @@ public final class DiskSide {
      */
     public void park() {
         trust.tally.park();
+    }
+
+    /**
+     * Raft sees that two histories differ, but not which should give way. A leader's entries can come before its beacon, so
+     * the fork is marked only once their sender has answered and its lineage has shown nothing. Otherwise the member starts
+     * again, with its log as it was, and {@link Rivals} decides.
+     */
+    private long onHalt(String how) {
+        haltedAt = Math.min(haltedAt, context.now());
+        Peer sender = peers.get(lastSender);
+        if (sender.hasOtherHistory() || context.now() - haltedAt > context.pace.patience()) {
+            LOG.warn("The disk log starts again, because it met another history: {}", how);
+            recover();
+        } else if (sender.answeredAfter() >= haltedAt) {
+            stopAtFork(new Fork(how));
+        } else {
+            return context.now() + context.pace.urgent();
+        }
+        return 0;
     }
 
     public void review() {
@@ -670,6 +696,7 @@ public final class DiskSide {
     private void putDown() {
         life.end();
         crossing.interrupt();
+        haltedAt = Long.MAX_VALUE;
         joining = false;
         image = null;
         enter(DiskPhase.OPENING);

@@ -2,6 +2,7 @@ package io.twinlog.core.cluster.memory;
 
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.messages.Charter;
+import io.twinlog.core.cluster.messages.Epoch;
 import io.twinlog.core.cluster.messages.PeerMessage.Declined;
 import io.twinlog.core.cluster.messages.PeerMessage.News;
 import io.twinlog.core.cluster.messages.PeerMessage.Pull;
@@ -56,7 +57,13 @@ public final class MemorySource {
                 && tables.epoch() != 0
                 && pull.replica()
                 && pull.revision() < context.roster().revision()) {
-            context.send(from, Lane.BULK, new News(charter, context.roster(), context.racks.named(context.roster())));
+            sendNews(from, charter);
+        } else if (charter != null && hasUnknownEpoch(pull)) {
+            decline(from, pull, null);
+            // Without a lock manager, this node may only be behind.
+            if (!origin.lockManager().isEmpty()) {
+                sendNews(from, charter);
+            }
         } else if (!tables.whole() || pull.epoch() != tables.epoch() || streams.size() >= MAX_STREAMS) {
             decline(from, pull, null);
         } else if (!pull.replica() || admitReplica(from, pull)) {
@@ -72,6 +79,15 @@ public final class MemorySource {
                 streams.put(key, new PullStream(context, tables, origin, from, pull));
             }
         }
+    }
+
+    private boolean hasUnknownEpoch(Pull pull) {
+        Epoch own = context.roster().epoch();
+        return pull.epochPrint() != 0 && pull.epoch() >= own.number() && pull.epochPrint() != own.fingerprint();
+    }
+
+    private void sendNews(String to, Charter charter) {
+        context.send(to, Lane.BULK, new News(charter, context.roster(), context.racks.named(context.roster())));
     }
 
     /** Answers what can be answered, and returns when it next has work. */

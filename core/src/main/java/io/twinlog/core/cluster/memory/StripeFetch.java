@@ -170,7 +170,10 @@ final class StripeFetch {
                             atLeast,
                             place,
                             context.levels.highestWithPullers(),
-                            vainReferrals >= MOST_VAIN_REFERRALS));
+                            vainReferrals >= MOST_VAIN_REFERRALS,
+                            context.settings.replica()
+                                    ? context.roster().epoch().fingerprint()
+                                    : 0));
         }
         return askAt;
     }

@@ -95,8 +95,8 @@ public final class PeerCodec {
                         .writeVarLong(m.atLeast());
                 writePlace(m.place(), out);
                 out.writeByte(m.highestLevel());
-                if (m.insists()) {
-                    out.writeBoolean(true);
+                if (m.insists() || m.epochPrint() != 0) {
+                    out.writeBoolean(m.insists()).writeLong(m.epochPrint());
                 }
             }
             case Pulled m -> writePulled(m, parts);
@@ -212,7 +212,8 @@ public final class PeerCodec {
                         in.readVarLong(),
                         readPlace(in, kind == STRIPED_PULL),
                         in.readByte(),
-                        in.hasRemaining() && in.readBoolean());
+                        in.hasRemaining() && in.readBoolean(),
+                        in.hasRemaining() ? in.readLong() : 0);
             case PULLED, STRIPED_PULLED -> readPulled(in, kind == STRIPED_PULLED);
             case DECLINED -> new Declined(in.readLong(), in.readBoolean(), Optionals.read(in, PeerCodec::readAddress));
             case NEWS -> new News(Charter.read(in), Roster.read(in), readRacks(in));

@@ -91,6 +91,7 @@ public sealed interface PeerMessage {
      * @param atLeast how far the source must have applied
      * @param highestLevel the highest feature level that the asker, and every replica below it, can follow
      * @param insists whether the asker is a replica that was sent on to others in vain, and must not be sent on again
+     * @param epochPrint the {@link Epoch#fingerprint} of a replica's epoch. Zero from a seat, and from release 0.4
      */
     record Pull(
             String fromAddress,
@@ -102,7 +103,8 @@ public sealed interface PeerMessage {
             long atLeast,
             Place place,
             int highestLevel,
-            boolean insists)
+            boolean insists,
+            long epochPrint)
             implements PeerMessage {}
 
     /**

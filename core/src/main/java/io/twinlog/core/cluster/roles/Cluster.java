@@ -208,7 +208,10 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
                     }
                     String wait = result.done() ? "" : participant.waitingFor();
                     done.accept(
-                            wait.isEmpty() ? result : new OrderResult(false, result.message() + ". Status: " + wait));
+                            wait.isEmpty()
+                                    ? result
+                                    : new OrderResult(
+                                            false, result.underWay(), result.message() + ". Status: " + wait));
                 });
     }
 

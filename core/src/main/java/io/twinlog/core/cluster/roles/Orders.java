@@ -2,6 +2,7 @@ package io.twinlog.core.cluster.roles;
 
 import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.messages.PeerMessage.ChangeSeats;
 import io.twinlog.core.cluster.messages.PeerMessage.DeclareLost;
 import io.twinlog.core.cluster.messages.PeerMessage.Order;
 import io.twinlog.core.cluster.messages.PeerMessage.OrderReply;
@@ -104,8 +105,11 @@ final class Orders {
                     toLeader.accept(next.order);
                 } else {
                     pending.remove(next.order.id());
-                    next.done.accept(
-                            new OrderResult(false, "not finished in time, and safe to repeat: " + next.obstacle));
+                    boolean underWay = next.endsDiskWait
+                            || (next.order instanceof ChangeSeats
+                                    && context.roster().changing());
+                    next.done.accept(new OrderResult(
+                            false, underWay, "not finished in time, and safe to repeat: " + next.obstacle));
                 }
             }
         }

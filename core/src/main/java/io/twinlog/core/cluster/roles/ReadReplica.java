@@ -4,6 +4,7 @@ import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.cluster.ClusterStatus.Contact;
 import io.twinlog.core.cluster.ClusterStatus.Role;
 import io.twinlog.core.cluster.ClusterStatus.SeatStatus;
+import io.twinlog.core.cluster.ForeignFolderException;
 import io.twinlog.core.cluster.LinkStatus;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.cluster.membership.Context;
@@ -35,6 +36,9 @@ final class ReadReplica implements Participant {
     /** Seats that were chosen since anything last came. */
     private int vainChoices;
 
+    /** When it was first told of a cluster that lacks its epoch, since anything last came. */
+    private long contradictedAt = Long.MAX_VALUE;
+
     ReadReplica(Context context, EpochTables tables) {
         this.context = context;
         this.tables = tables;
@@ -49,6 +53,9 @@ final class ReadReplica implements Participant {
     @Override
     public void onMessage(String from, PeerMessage message) {
         switch (message) {
+            case News news
+            when contradicts(news.roster().epoch()) ->
+                onContradiction(news.roster().epoch());
             case News news -> onNews(news);
             case Declined declined -> fetch.onDeclined(declined);
             case Pulled pulled when pulled.upstream().contains(context.name()) -> fetch.changeSource();
@@ -56,6 +63,7 @@ final class ReadReplica implements Participant {
                 if (fetch.onPulled(pulled)) {
                     last = new Upstream(pulled.applied(), pulled.lockManager(), pulled.upstream());
                     pulledAt = context.now();
+                    contradictedAt = Long.MAX_VALUE;
                     vainChoices = 0;
                     caughtUp = !fetch.copying() && (caughtUp || tables.applied() >= pulled.applied());
                 }
@@ -154,7 +162,26 @@ final class ReadReplica implements Participant {
         return last == null ? List.of() : last.path();
     }
 
+    private boolean contradicts(Epoch told) {
+        Epoch own = context.roster().epoch();
+        return told.number() <= own.number() && !told.equals(own);
+    }
+
+    /** One report may be late, or from a node that is about to be deposed. The tables and their watches cannot go back. */
+    private void onContradiction(Epoch told) {
+        contradictedAt = Math.min(contradictedAt, context.now());
+        caughtUp = false;
+        fetch.changeSource();
+        if (context.now() - contradictedAt > 2 * context.pace.patience()) {
+            throw new ForeignFolderException(
+                    "this replica holds an epoch " + tables.epoch()
+                            + " that has forked from the cluster's history, which is in an epoch " + told.number()
+                            + " of its own. The seats may run on old copies of their folders. Start this replica again to follow them");
+        }
+    }
+
     private void onNews(News news) {
+        contradictedAt = Long.MAX_VALUE;
         context.join(news.charter());
         context.learn(news.roster());
         news.racks().forEach((seat, rack) -> context.racks.learn(seat, rack, context.roster()));

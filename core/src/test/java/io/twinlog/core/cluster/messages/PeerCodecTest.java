@@ -160,8 +160,8 @@ class PeerCodecTest {
         Stream<PeerMessage> others = Stream.of(
                 new Beacon("a:1", "n1", 1, 2, 3, 4, 5, report().encode(), Lineage.UNKNOWN),
                 new EngineNote("a:1", 1, new byte[] {2}),
-                new Pull("a:1", 1, 2, false, 5, 3, 4, new Place(7, null, new PeerMessage.Stripe(1, 3)), 3, false),
-                new Pull("a:1", 1, 2, true, -1, 3, 4, Place.START_OF_COPY, 2, false),
+                new Pull("a:1", 1, 2, false, 5, 3, 4, new Place(7, null, new PeerMessage.Stripe(1, 3)), 3, false, 0),
+                new Pull("a:1", 1, 2, true, -1, 3, 4, Place.START_OF_COPY, 2, false, 0),
                 new Pulled(
                         1,
                         new Place(2, null, PeerMessage.Stripe.ALL),
