@@ -12,4 +12,4 @@
 
 **Cost.** If strangers hold most seats' addresses for 20 s and the old cluster then returns, watches have ended that would have gone on.
 
-**What no client can tell.** A restore that keeps half of the addresses or fewer looks exactly like an outage in which a stranger has taken those. There a broker must keep its devices, as `aWatchOutlastsAnyOutageWhileStrangersAreAMinority` demands. So such a cluster counts as one that has moved: its brokers get the new addresses, and a restart.
+**Still open.** A restore that keeps half of the addresses or fewer looks exactly like an outage in which a stranger has taken those. There a broker must keep its devices, as `aWatchOutlastsAnyOutageWhileStrangersAreAMinority` demands. To tell them apart, restored nodes would have to store and name the cluster of their backup, which was not tried. `aWatchHearsOfARestoreThatKeptOneSeat` is expected to fail.

@@ -19,4 +19,6 @@ That run was short of the aim of half the rate of 100 threads. A scripted cluste
 | With the first change | 24 | 51 |
 | With both | 32 | 99 |
 
-`CrowdTest.longTransactionsCommitAtNearlyTheRateThatTheClusterCanServe` shows it. A client still begins with 256 transactions at once, which all time out if the cluster cannot serve their reads in one timeout.
+`CrowdTest.longTransactionsCommitAtNearlyTheRateThatTheClusterCanServe` shows it. These two changes were not measured on real processes.
+
+**Still open.** A client begins with 256 transactions at once, which all time out if the cluster cannot serve their reads in one timeout. `someOfTheFirstCrowdCommitThoughTheClusterIsTooSlowForAll` is expected to fail.

@@ -52,9 +52,23 @@ class CrowdTest extends ScriptedTest {
         assertThat(commits).isGreaterThan(millis * CALLS_PER_MS / READS * 8 / 10);
     }
 
+    @Test
+    @KnownBug(journal = "n18-transactions-of-300-reads-collapse", failsWith = "commits of the first crowd")
+    void someOfTheFirstCrowdCommitThoughTheClusterIsTooSlowForAll() {
+        for (int caller = 0; caller < 1000; caller++) {
+            transactAgainAndAgain();
+        }
+        serve(10_000, 3);
+        assertThat(commits).as("commits of the first crowd").isPositive();
+    }
+
     private void serve(int millis) {
+        serve(millis, CALLS_PER_MS);
+    }
+
+    private void serve(int millis, int callsPerMs) {
         for (int elapsed = 0; elapsed < millis; elapsed++) {
-            for (int served = 0; served < CALLS_PER_MS && !cluster.calls.isEmpty(); served++) {
+            for (int served = 0; served < callsPerMs && !cluster.calls.isEmpty(); served++) {
                 cluster.calls.remove().done(1);
             }
             cluster.pass(1);
