@@ -6,3 +6,6 @@
 - **Fix.** Such a disk compares the era with the first epoch that its charter names.
 - **Test.** `VouchingTest.anEraThatBeginsBeforeTheFirstEpochResetsNothing`
 - **Cost.** Nothing.
+
+Seeds 9300003575 and 9300005923 at 5ecbb2c1 looked alike, but were the checker's mistake. A reset of an earlier term was still in the log when the era began, so it had to commit first.
+The promise allows a reset on the operator's word. `Epochs` now passes over an epoch that an era ends before any node has seen a lock manager in it.

@@ -9,21 +9,25 @@ import io.twinlog.simulation.world.Time;
 import io.twinlog.simulation.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Knows at every instant which seats are up. Each reset must follow an instant at which they were too few for a
- * majority, and the last epoch must have had no such instant.
+ * majority, and the last epoch must have had no such instant. The exception is an epoch that an era ends before it has
+ * had a lock manager: a reset that was under way when the era began commits just before the era's own.
  */
 public final class Epochs implements SimulatedNode.Observer {
     private static final long FOREVER = Long.MAX_VALUE;
+    private static final long LEAST_JUMP_OF_AN_ERA = 1000;
 
     private static final class NodeProcess {
         final String seat;
@@ -49,6 +53,8 @@ public final class Epochs implements SimulatedNode.Observer {
     /** When the first node entered each epoch. */
     private final NavigableMap<Long, Long> beginnings = new TreeMap<>();
 
+    private final Set<Long> served = new HashSet<>();
+
     public Epochs(World world) {
         this.world = world;
     }
@@ -72,6 +78,9 @@ public final class Epochs implements SimulatedNode.Observer {
             process.epoch = epoch;
             process.up = false;
         }
+        if (life.node().engine().memory().registration() != 0) {
+            served.add(epoch);
+        }
         if (!process.up && life.node().cluster().up()) {
             process.up = true;
             // One that the reset named was up before it heard so.
@@ -91,7 +100,7 @@ public final class Epochs implements SimulatedNode.Observer {
             Map.Entry<Long, Long> next = beginnings.higherEntry(epoch);
             if (next == null) {
                 checkNeverLost(epoch, began, seatings);
-            } else {
+            } else if (served.contains(epoch) || next.getKey() - epoch < LEAST_JUMP_OF_AN_ERA) {
                 checkLost(epoch, began, next.getValue(), seatings, history);
             }
         });
