@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.bugs.KnownBug;
 import io.twinlog.core.cluster.ForeignFolderException;
 import io.twinlog.simulation.world.Dice;
+import io.twinlog.simulation.world.Disk;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -92,6 +93,31 @@ class OldMachinesTest {
         assertThat(read("a", MEMORY)).isEqualTo(intactRestart ? 0 : 2);
         assertThat(old).noneMatch(node -> node.node().cluster().status().epoch() > 2);
         assertThat(present).allMatch(node -> node.logDisk().kept().isEmpty() == intact.contains(node));
+    }
+
+    @Test
+    void aNodeWithAnEmptyDiskCarriesNoRosterFromOneHistoryToTheOther() {
+        SimulatedNode founder = growAndPutTheFounderBack(1, 5);
+        OldCopies.startRestored(founder);
+        cluster.awaitReady(List.of(founder));
+        SimulatedNode carrier = cluster.nodes().getLast();
+        List<SimulatedNode> intact = cluster.nodesExcept(List.of(founder, carrier));
+        carrier.kill();
+        cluster.runFor(2 * SECOND);
+        carrier.disks().forEach(Disk::wipe);
+        cluster.heal();
+        cluster.isolate(intact);
+        carrier.start();
+        cluster.await(
+                "it has the era's roster",
+                () -> carrier.node().cluster().status().epoch() > 1);
+
+        founder.cutPower();
+        cluster.heal();
+        cluster.runFor(5 * SECOND);
+
+        assertThat(intact)
+                .allMatch(node -> node.ready() && node.node().cluster().status().epoch() == 1);
     }
 
     @Test
@@ -214,13 +240,18 @@ class OldMachinesTest {
         cluster.runFor(SECOND);
     }
 
-    /** Leaves the founder stopped and cut off, with a folder that lacks the second commit. */
     private SimulatedNode growAndPutTheFounderBack(long seed) {
+        return growAndPutTheFounderBack(seed, 3);
+    }
+
+    /** Leaves the founder stopped and cut off, with a folder that lacks the second commit. */
+    private SimulatedNode growAndPutTheFounderBack(long seed, int seats) {
         start(seed, 1);
         SimulatedNode founder = cluster.nodes().getFirst();
         Runnable snapshot = OldCopies.take(founder);
-        cluster.addJoiner(cluster.nodes()).start();
-        cluster.addJoiner(cluster.nodes()).start();
+        while (cluster.nodes().size() < seats) {
+            cluster.addJoiner(cluster.nodes()).start();
+        }
         assertThat(cluster.await(cluster.changeSeats(founder, cluster.nodes())).done())
                 .isTrue();
         cluster.awaitReady(cluster.nodes());
