@@ -3,7 +3,9 @@ package io.twinlog.client;
 import static io.twinlog.client.Columns.with;
 
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.KeyedRequests;
+import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import java.util.List;
@@ -47,10 +49,17 @@ public final class KeyedCall {
                 .thenCompose(table -> new Run(asking, program, kept, table, true).start());
     }
 
-    /** For a request that cannot be made into a program now: its first answer, or the error if it has had none. */
-    public CompletableFuture<Result> recallAsync(RuntimeException otherwise) {
+    /**
+     * For a request that cannot be made into a program now: its first answer, or the error if it has none. The error has the
+     * epoch of the look-up, since a reset may have erased an earlier answer.
+     */
+    public CompletableFuture<Result> recallAsync(Failure otherwise) {
         return recall(
-                new Asking(calls), RequestRecord.IN_MEMORY, null, () -> CompletableFuture.failedFuture(otherwise));
+                new Asking(calls),
+                RequestRecord.IN_MEMORY,
+                null,
+                () -> CompletableFuture.failedFuture(TwinlogException.of(
+                        new Reply.Failed(0, calls.core().epoch(), otherwise.code(), otherwise.getMessage()))));
     }
 
     /**

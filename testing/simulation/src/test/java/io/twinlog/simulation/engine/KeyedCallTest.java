@@ -17,6 +17,7 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
@@ -50,6 +51,20 @@ class KeyedCallTest extends EngineScenario {
     private static void assertSame(Result again, Result first) {
         assertThat(again.version()).isEqualTo(first.version());
         assertThat(again.encoded()).isEqualTo(first.encoded());
+    }
+
+    @Test
+    void aRepeatThatNoLongerFitsIsRefusedInTheEpochThatErasedIt() {
+        Result first = await(claim(db, MEMORY, 1));
+        reset();
+
+        var repeat = db.keyed("claim-1", REQUEST).recallAsync(ErrorCode.NO_SUCH_COLUMN.failure("it was dropped"));
+
+        Throwable refusal = await(repeat.handle((_, error) -> TwinlogException.unwrap(error)));
+        assertThat(refusal).isInstanceOfSatisfying(TwinlogException.class, error -> {
+            assertThat(error.code()).isEqualTo(ErrorCode.NO_SUCH_COLUMN);
+            assertThat(error.epoch()).isEqualTo(first.epoch() + 1);
+        });
     }
 
     @ParameterizedTest
