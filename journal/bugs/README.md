@@ -6,26 +6,34 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | --- | --- |
 | [Any user can take another's client ID, and keys are not salted](b10-any-user-takes-any-id.md) | Open |
 | [The default memory holds 1,175 MiB of tables, and not 1,250](f4-less-room-for-tables.md) | Open |
+| [The wave leaves some answers unchecked at a reset, and passes](f5-answers-beside-an-erased-call-go-unchecked.md) | Open |
 | [In a storm of transactions, refusals come after their deadlines](f7-a-storm-of-transactions-ends-late.md) | Open |
 | [Under overload, followers fall behind and many calls are refused](f7-overload-pushes-followers-out.md) | Open |
 | [A machine that is rolled back with its memory loses commits](h10-machine-rolled-back-with-its-memory.md) | Open |
 | [With a thousand clients in one process, calls end late](j8-a-thousand-clients-end-calls-late.md) | Open |
+| [Many keyed deletes of small rows are refused when the memory tables are full](k4-keyed-deletes-of-small-rows.md) | Open |
 | [A committed HTTP write is told "unknown" when its answer has no room](k11-http-answer-without-room.md) | Open |
 | [Below feature level 4, a wall clock that comes back ahead expires disk rows](t1-folders-of-0-4-have-no-time.md) | Open |
 | [Nodes that differ in --silence-ms are not ready](unequal-silence-makes-nodes-unready.md) | Open |
+| [A client that sent and left lost its message at its user's limit on sessions](b2-send-and-leave-at-the-session-limit.md) | Partly fixed |
+| [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | Partly fixed |
+| [A flush had one second, however slow the host was said to be](f3-the-limit-on-a-flush-ignores-the-silence.md) | Partly fixed |
 | [One fast clock made the next era lower](h3-one-fast-clock-lowers-the-next-era.md) | Partly fixed |
 | [One slow clock made versions fall after a restore](h3-one-slow-clock-after-a-restore.md) | Partly fixed |
 | [Two histories shared their terms and revisions](h4-two-histories-share-their-counters.md) | Partly fixed |
 | [After a power cut, a bad bit passed for a torn tail](h8-bad-bit-passes-for-a-torn-tail.md) | Partly fixed |
 | [A machine from before the cluster grew serves alone](h10-folder-from-before-the-cluster-grew.md) | Partly fixed |
+| [Many transactions of 300 reads collapsed](n18-transactions-of-300-reads-collapse.md) | Partly fixed |
 | [The rows of a lost answer could not be read after a change of the schema](s9-a-lost-answer-is-unreadable.md) | Partly fixed |
+| [Dropped columns, and kept rows of dropped tables, were in later backups](x1-dropped-values-are-in-backups.md) | Partly fixed |
 | [`revoke` reported success while a cut-off node honoured the token](x2-revoke-succeeds-past-a-cut-off-node.md) | Partly fixed |
+| [A read replica applied one history's entries on top of another's](a-replica-mixes-two-histories.md) | Partly fixed |
+| [Without link stealing, a broker's pause let a second client evict the first](c3-pause-lets-a-second-client-evict-the-first.md) | Partly fixed |
 | [A deleted user's connection got the roles of a later user of that name](c8-deleted-user-gets-a-later-users-roles.md) | Partly fixed |
 | [A node that gets SIGTERM while it starts exits with 143](early-sigterm-exits-with-143.md) | Partly fixed |
 | [Folders that a majority left on its old machines pass for current](folders-left-on-the-old-machines.md) | Partly fixed |
 | [Connected clients lost messages while Twinlog was down](b1-connected-clients-depend-on-twinlog.md) | Fixed |
 | [Logins blocked the broker's threads](b1-logins-block-the-brokers-threads.md) | Fixed |
-| [A client that sent and left lost its message at its user's limit on sessions](b2-send-and-leave-at-the-session-limit.md) | Fixed |
 | [The message of a client that sent and left was lost](b2-send-and-leave.md) | Fixed |
 | [An ID that Artemis assigned was live twice](b3-assigned-id-is-live-twice.md) | Fixed |
 | [An ID whose row was deleted was live twice](b3-deleted-row-is-live-twice.md) | Fixed |
@@ -45,7 +53,6 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [An admission that committed late was never released](b6-late-admission-is-never-released.md) | Fixed |
 | [A release was given up when a column was renamed](b6-release-abandoned-after-a-rename.md) | Fixed |
 | [After a restore a broker refused everyone](b7-broker-refuses-all-after-a-restore.md) | Fixed |
-| [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | Fixed |
 | [`rotate --retire --to` dropped every device](b7-rotation-drops-every-device.md) | Fixed |
 | [One deaf device stopped the tutorial broker's evictions](b8-tutorial-broker-blocks.md) | Fixed |
 | [A long user name was reported as a bad client ID](b9-long-user-name.md) | Fixed |
@@ -69,11 +76,9 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A saturated lock manager handed over for packet loss that was not there](f2-a-busy-follower-passes-for-packet-loss.md) | Fixed |
 | [The lead moved although every machine was becoming lossy](f2-spreading-loss-moves-the-lead.md) | Fixed |
 | [The crowd once took a node past its memory](f3-the-crowd-passes-its-memory.md) | Fixed |
-| [A flush had one second, however slow the host was said to be](f3-the-limit-on-a-flush-ignores-the-silence.md) | Fixed |
 | [Batched delivery sent more appends than its test first allowed](f4-a-spare-follower-gets-every-append.md) | Fixed |
 | [The test of a starved loop had been made easier](f4-a-starved-loop-was-made-later.md) | Fixed |
 | [The fault runner passed a run in which it had skipped scenarios](f5-a-run-passes-with-skipped-scenarios.md) | Fixed |
-| [The wave leaves some answers unchecked at a reset, and passes](f5-answers-beside-an-erased-call-go-unchecked.md) | Fixed |
 | [Four checks of the simulator excused too much](f5-checks-that-excused-too-much.md) | Fixed |
 | [The seeds lacked several faults, and guarded only feature level 2](f5-faults-that-no-seed-had.md) | Fixed |
 | [No test guarded the row cache's gate, or a bucket's second look at the directory](f5-rules-that-no-test-guarded.md) | Fixed |
@@ -110,6 +115,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [An embedded kill() waited for an earlier close()](j10-kill-waits-for-close.md) | Fixed |
 | [A planned stop ended HTTP watches with a final error](j11-a-stop-ends-a-watch-for-good.md) | Fixed |
 | [A double that was written `-0` lost its sign](j12-minus-zero-loses-its-sign.md) | Fixed |
+| [The repeat of an erased request was refused in the epoch that had committed it](k1-erased-repeat-is-refused-in-the-old-epoch.md) | Fixed |
 | [The repeat of a committed keyed request was told that it was not applied](k1-repeat-fails-on-its-own-effect.md) | Fixed |
 | [A keyed HTTP request was "not applied" once its table had changed](k1-repeat-no-longer-fits-its-table.md) | Fixed |
 | [The repeat of a keyed, paged count got no answer once its index and column were dropped](k1-repeated-count-gets-no-answer.md) | Fixed |
@@ -131,6 +137,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A body that could not be read used up its key](k8-unreadable-body-uses-up-its-key.md) | Fixed |
 | [A resent write was unknown when the new lock manager had no room for its program](k9-resent-write-without-room-for-its-program.md) | Fixed |
 | [`createIndex` said "not applied" of an index that existed](k10-create-index-says-not-applied.md) | Fixed |
+| [One dead client stopped everybody's disk writes for four minutes](k11-a-dead-client-stops-disk-commits.md) | Fixed |
 | [`onlyWhile` gave "unknown" for a commit whose record was there](k11-only-while-gives-unknown.md) | Fixed |
 | [A client that was away for 2 s lost its outcomes when others filled the room](k11-records-are-dropped-early.md) | Fixed |
 | [Two programs in one transaction stopped the nodes](n1-two-programs-stop-the-nodes.md) | Fixed |
@@ -152,7 +159,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A lock manager that was cut off served no stale disk rows](n15-a-deposed-node-serves-no-stale-disk-rows.md) | Fixed |
 | [Two nulls joined to a null](n16-two-nulls-join-to-null.md) | Fixed |
 | [The default memory took a whole container, or missed its limit](n17-the-default-memory-takes-the-whole-container.md) | Fixed |
-| [Many transactions of 300 reads collapsed](n18-transactions-of-300-reads-collapse.md) | Fixed |
+| [One slow turn shut out later long transactions](n18-one-slow-turn-shuts-out-later-ones.md) | Fixed |
 | [Table ids filled the heap](n19-table-ids-fill-the-heap.md) | Fixed |
 | [A condition took a large int64 for the nearest double](n20-an-int64-is-compared-as-a-double.md) | Fixed |
 | [The manual promised that a minority of the nodes would stop](o1-a-minority-waits-to-stop.md) | Fixed |
@@ -202,7 +209,6 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A keyed request's kept error quoted dropped values](x1-a-kept-error-quotes-dropped-values.md) | Fixed |
 | [A writer could stop nodes with a bad record of its own key](x1-bad-record-stops-the-nodes.md) | Fixed |
 | [A dropped column's values reached later readers](x1-dropped-column-is-sent.md) | Fixed |
-| [Dropped columns, and kept rows of dropped tables, were in later backups](x1-dropped-values-are-in-backups.md) | Fixed |
 | [A kept answer outlived its table, or the right to read it](x1-kept-answer-outlives-its-rights.md) | Fixed |
 | [A node with a full disk honoured a revoked token](x2-node-that-cannot-read-the-credentials.md) | Fixed |
 | [`revoke` took a refusal of its own token for a confirmation](x2-refusal-passes-for-a-confirmation.md) | Fixed |
@@ -227,13 +233,13 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A backup waited without end on a node whose disk hung](backup-waits-on-a-hung-disk.md) | Fixed |
 | [A user with a binary key had no roles after it was deleted and added again](binary-key-has-no-roles-after-a-delete.md) | Fixed |
 | [Without link stealing, another broker refused a device that had just disconnected](c2-id-is-refused-after-a-disconnect.md) | Fixed |
-| [Without link stealing, a broker's pause let a second client evict the first](c3-pause-lets-a-second-client-evict-the-first.md) | Fixed |
 | [Without epoll, a CONNECT whose socket had closed evicted the device's next connection](c4-closed-connect-evicts-without-epoll.md) | Fixed |
 | [A colocated backup made a broker drop its devices in an outage](c5-colocated-backup-drops-devices.md) | Fixed |
 | [Clients past a user's limit on sessions evicted the owners of their IDs](c6-session-limit-evicts-owners.md) | Fixed |
 | [A disabled user was let in over STOMP for up to a second](c9-disabled-user-is-let-in-for-a-second.md) | Fixed |
 | [`certs` signed with the key of another authority](certs-signs-with-the-wrong-key.md) | Fixed |
 | [A key of a dropped table stayed in the store's manifest](dropped-key-stays-in-the-manifest.md) | Fixed |
+| [The wrong side called itself forked when entries came before their beacon](entries-come-before-their-beacon.md) | Fixed |
 | [Full links carried two thirds of what they could](full-links-recover-slowly.md) | Fixed |
 | [A huge --lost-after-silence-ms stopped the lock manager](huge-lost-after-silence-stops-the-node.md) | Fixed |
 | [An ID stayed live twice while the memory tables were full](id-is-live-twice-while-tables-are-full.md) | Fixed |
@@ -245,6 +251,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [An entry larger than the window restarted every copy](n-a-large-entry-restarts-every-copy.md) | Fixed |
 | [A program full of keyed records froze the lock manager](n-a-program-of-records-freezes-a-node.md) | Fixed |
 | [Each worker's map of leases was left out of the heap's sum](n-each-worker-keeps-a-map-of-leases.md) | Fixed |
+| [With -XX:+DisableExplicitGC, garbage passed for a full heap](n-garbage-passes-for-a-full-heap.md) | Fixed |
 | [Writes that waited for a spare node stopped their client's other calls](n-held-back-writes-stop-their-client.md) | Fixed |
 | [Checks against long range locks froze the lock manager](n-long-range-locks-freeze-a-node.md) | Fixed |
 | [One call could take a majority with heap that nothing counted](n-one-call-takes-a-majority.md) | Fixed |
