@@ -14,6 +14,8 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Many keyed deletes of small rows are refused when the memory tables are full](k4-keyed-deletes-of-small-rows.md) | Open |
 | [A committed HTTP write is told "unknown" when its answer has no room](k11-http-answer-without-room.md) | Open |
 | [Below feature level 4, a wall clock that comes back ahead expires disk rows](t1-folders-of-0-4-have-no-time.md) | Open |
+| [After a planned restart during an outage, a majority waits for every seat](a-restart-in-an-outage-waits-for-every-seat.md) | Open |
+| [A stop that is forced by a second signal leaves a majority of folders trusted](a-second-signal-leaves-folders-trusted.md) | Open |
 | [Nodes that differ in --silence-ms are not ready](unequal-silence-makes-nodes-unready.md) | Open |
 | [A client that sent and left lost its message at its user's limit on sessions](b2-send-and-leave-at-the-session-limit.md) | Partly fixed |
 | [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | Partly fixed |

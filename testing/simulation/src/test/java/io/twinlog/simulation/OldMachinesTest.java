@@ -175,10 +175,7 @@ class OldMachinesTest {
     void foldersThatWereLeftAfterAPlannedStopWaitForTheOtherSeats(int seats) {
         start(1, seats);
         List<SimulatedNode> moved = cluster.nodes().subList(0, seats / 2 + 1);
-        for (SimulatedNode node : cluster.nodes()) {
-            node.life().task().deliver(() -> node.node().cluster().awaitTurnToStop(node::stop));
-            cluster.runFor(SECOND);
-        }
+        cluster.nodes().forEach(this::askToStop);
         cluster.await("all have stopped", () -> cluster.nodes().stream().noneMatch(SimulatedNode::running));
         cluster.nodesExcept(moved).forEach(SimulatedNode::start);
 
@@ -186,6 +183,44 @@ class OldMachinesTest {
 
         assertThat(moved).noneMatch(SimulatedNode::ready);
         assertThat(moved.getLast().node().cluster().status().awaitedSeats()).contains("n" + seats);
+    }
+
+    @Test
+    @KnownBug(journal = "a-second-signal-leaves-folders-trusted", failsWith = "the nodes on the old folders")
+    void foldersThatWereLeftAfterASecondSignalWaitToo() {
+        start(1, 3);
+        List<SimulatedNode> moved = cluster.nodes().subList(0, 2);
+        moved.forEach(this::askToStop);
+        SimulatedNode forced = moved.getLast();
+        forced.life().task().deliver(() -> forced.node().cluster().handOver(forced::stop));
+        cluster.await("it has stopped", () -> !forced.running());
+
+        moveAndMoveBack(moved);
+
+        assertThat(moved).as("the nodes on the old folders").noneMatch(SimulatedNode::ready);
+    }
+
+    @Test
+    @KnownBug(journal = "a-restart-in-an-outage-waits-for-every-seat", failsWith = "the majority that is back")
+    void aPlannedRestartDuringAnOutageLeavesAMajorityEnough() {
+        start(1, 3);
+        List<SimulatedNode> back = cluster.nodes().subList(0, 2);
+        for (SimulatedNode node : cluster.nodes().subList(1, 3)) {
+            node.kill();
+            cluster.runFor(SECOND);
+        }
+        askToStop(back.getFirst());
+        cluster.await("it has stopped", () -> !back.getFirst().running());
+
+        back.forEach(SimulatedNode::start);
+        cluster.runFor(10 * SECOND);
+
+        assertThat(back).as("the majority that is back").allMatch(SimulatedNode::ready);
+    }
+
+    private void askToStop(SimulatedNode node) {
+        node.life().task().deliver(() -> node.node().cluster().awaitTurnToStop(node::stop));
+        cluster.runFor(SECOND);
     }
 
     @ParameterizedTest
