@@ -16,6 +16,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Below feature level 4, a wall clock that comes back ahead expires disk rows](t1-folders-of-0-4-have-no-time.md) | Open |
 | [After a planned restart during an outage, a majority waits for every seat](a-restart-in-an-outage-waits-for-every-seat.md) | Open |
 | [A stop that is forced by a second signal leaves a majority of folders trusted](a-second-signal-leaves-folders-trusted.md) | Open |
+| [Disk commits with large results are refused where they should wait](large-results-on-their-way-are-refused.md) | Open |
 | [Nodes that differ in --silence-ms are not ready](unequal-silence-makes-nodes-unready.md) | Open |
 | [A client that sent and left lost its message at its user's limit on sessions](b2-send-and-leave-at-the-session-limit.md) | Partly fixed |
 | [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | Partly fixed |

@@ -6,6 +6,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Result;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
@@ -99,6 +100,7 @@ class HungDiskTest extends EngineScenario {
     }
 
     @Test
+    @KnownBug(journal = "large-results-on-their-way-are-refused", failsWith = "wait for their clients to confirm them")
     void largeResultsOfHungCommitsCountTowardsTheBacklog() {
         run(steps -> steps.put(MEMORY, id("large").and("data", new byte[1 << 20])));
         many(
