@@ -11,12 +11,12 @@ A balance of 250 reads 100, and a write is acknowledged. When the cut healed, th
 
 **Fix.**
 
-- A planned stop that leaves no majority *parks* the count. It still exposes an old copy, but vouches for nothing, so the next start is checked as after a reboot. Every majority of the stopped nodes has a parked one.
-- A node does not give way to a majority whose disks it knows to be old copies. It keeps its vote and its files, and its status and log name those seats.
+- A planned stop that [may leave no majority](a-second-signal-leaves-folders-trusted.md) *parks* the count. It still exposes an old copy, but vouches for nothing, so the next start is checked as after a reboot. So a majority has a parked node if the last of them to end had a planned stop.
+- A node does not give way to a majority whose disks it [knows to be old copies](an-intact-node-forgets-that-its-rivals-are-old.md). It keeps its vote and its files, and its status and log name those seats.
 
 **Tests.** In `OldMachinesTest`: `foldersThatWereLeftAfterAPlannedStopWaitForTheOtherSeats` and `anIntactNodeKeepsItsVoteAgainstAMajorityOfOldCopies`. `foldersThatAMajorityLeftOnItsOldMachinesLoseNoCommit` is expected to fail.
 
-**Cost.** A cluster that was stopped as a whole needs every seat to start again, or `seats lost`.
+**Cost.** A cluster that was stopped as a whole needs every seat to start again, or `seats lost`. So does one whose last node was [restarted during an outage](a-restart-in-an-outage-waits-for-every-seat.md).
 
 **Why the rest cannot be fixed.** Take a second run, in which the two nodes were killed, never moved, and started again while the third was away. Nothing ran on the old machines between the kill and the start, and they hear nobody else.
 So their disks, counts and messages are the same in both runs. In the second they are a majority with intact disks, and must commit. So they commit in the first.
@@ -27,4 +27,4 @@ So their disks, counts and messages are the same in both runs. In the second the
 | A moved disk takes a new id | The old folders are still a majority of the voters that they know |
 | A folder runs elsewhere only once its old machine has released it | A dead machine releases nothing, and a reboot looks like a move |
 
-**Also left.** A disk lists only its latest boots, so copies that are started twice before the intact node hears them are not known to be old. That node then gives way, as [in any other fork](h10-two-histories-meet.md).
+**Nodes of 0.4.0** leave the same count after SIGTERM as after SIGKILL, so for this they count as killed. Doubting every count of theirs would make killed nodes wait too, and would not reach old machines that still run 0.4.0.

@@ -186,36 +186,132 @@ class OldMachinesTest {
     }
 
     @Test
-    @KnownBug(journal = "a-second-signal-leaves-folders-trusted", failsWith = "the nodes on the old folders")
     void foldersThatWereLeftAfterASecondSignalWaitToo() {
         start(1, 3);
         List<SimulatedNode> moved = cluster.nodes().subList(0, 2);
-        moved.forEach(this::askToStop);
-        SimulatedNode forced = moved.getLast();
-        forced.life().task().deliver(() -> forced.node().cluster().handOver(forced::stop));
-        cluster.await("it has stopped", () -> !forced.running());
+        askToStop(moved.getFirst());
+        signalTwice(moved.getLast());
 
         moveAndMoveBack(moved);
 
         assertThat(moved).as("the nodes on the old folders").noneMatch(SimulatedNode::ready);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aNodeThatWasForcedToStopGoesOnWithThoseThatOutlivedIt(int seats) {
+        start(1, seats);
+        List<SimulatedNode> majority = cluster.nodes().subList(0, seats / 2 + 1);
+        cluster.nodesExcept(majority).forEach(SimulatedNode::kill);
+        signalTwice(majority.getFirst());
+
+        majority.getFirst().start();
+
+        cluster.awaitReady(majority);
+        assertThat(read("a", DISK)).isOne();
+    }
+
+    @Test
+    void aNodeThatOutlivedAForcedStopExposesTheFolderThatWasLeft() {
+        start(1, 3);
+        List<SimulatedNode> moved = cluster.nodes().subList(0, 2);
+        SimulatedNode stayed = cluster.nodes().getLast();
+        askToStop(moved.getFirst());
+        signalTwice(moved.getLast());
+        moveAndMoveBack(moved);
+        moved.getFirst().kill();
+
+        cluster.heal();
+        cluster.runFor(10 * SECOND);
+
+        assertThat(stayed.ready()).isFalse();
+        assertThat(moved.getLast().node().cluster().status().waitingFor()).contains("old copy");
+    }
+
+    @Test
+    void foldersThatWereLeftWaitIfTheLastOfTheirNodesHadAPlannedStop() {
+        start(1, 3);
+        List<SimulatedNode> moved = stopTheLastNodeInAnOutage();
+        cluster.nodesExcept(moved).forEach(SimulatedNode::start);
+
+        moveAndMoveBack(moved);
+
+        assertThat(moved).noneMatch(SimulatedNode::ready);
+        assertThat(moved.getFirst().node().cluster().status().waitingFor())
+                .contains("a planned stop that left no majority", "twinlog seats lost n3");
+    }
+
+    @Test
+    void aDoubtThatEndsWhileTheNodeStopsLeavesItsFolderUntrusted() {
+        start(1, 3);
+        List<SimulatedNode> moved = cluster.nodes().subList(0, 2);
+        SimulatedNode rebooted = moved.getLast();
+        SimulatedNode absent = cluster.nodes().getLast();
+        absent.kill();
+        rebooted.cutPower();
+        rebooted.start();
+        cluster.runFor(2 * SECOND);
+        rebooted.life().task().deliver(() -> {
+            rebooted.node().cluster().awaitTurnToStop(() -> {});
+            rebooted.node().cluster().handOver(() -> {});
+        });
+        cluster.runFor(SECOND);
+        absent.start();
+        cluster.runFor(3 * SECOND);
+        moved.forEach(SimulatedNode::kill);
+
+        moveAndMoveBack(moved);
+
+        assertThat(moved).noneMatch(SimulatedNode::ready);
+    }
+
+    @Test
+    void aNodeThatStopsBeforeItIsUpAgainCountsOnNoSilentSeat() {
+        start(1, 3);
+        List<SimulatedNode> moved = cluster.nodes().subList(0, 2);
+        askToStop(moved.getFirst());
+        SimulatedNode restarted = moved.getLast();
+        restarted.kill();
+        restarted.start();
+        cluster.await(
+                "its disk takes part",
+                () -> restarted.node().cluster().status().disk().term() != 0);
+        askToStop(restarted);
+        cluster.await("it has stopped", () -> !restarted.running());
+
+        moveAndMoveBack(moved);
+
+        assertThat(moved).noneMatch(SimulatedNode::ready);
+    }
+
     @Test
     @KnownBug(journal = "a-restart-in-an-outage-waits-for-every-seat", failsWith = "the majority that is back")
     void aPlannedRestartDuringAnOutageLeavesAMajorityEnough() {
         start(1, 3);
-        List<SimulatedNode> back = cluster.nodes().subList(0, 2);
-        for (SimulatedNode node : cluster.nodes().subList(1, 3)) {
-            node.kill();
-            cluster.runFor(SECOND);
-        }
-        askToStop(back.getFirst());
-        cluster.await("it has stopped", () -> !back.getFirst().running());
+        List<SimulatedNode> back = stopTheLastNodeInAnOutage();
 
         back.forEach(SimulatedNode::start);
         cluster.runFor(10 * SECOND);
 
         assertThat(back).as("the majority that is back").allMatch(SimulatedNode::ready);
+    }
+
+    /** Returns that node and one of those that were killed before it. */
+    private List<SimulatedNode> stopTheLastNodeInAnOutage() {
+        for (SimulatedNode node : cluster.nodes().subList(1, 3)) {
+            node.kill();
+            cluster.runFor(SECOND);
+        }
+        SimulatedNode last = cluster.nodes().getFirst();
+        askToStop(last);
+        cluster.await("it has stopped", () -> !last.running());
+        return cluster.nodes().subList(0, 2);
+    }
+
+    private void signalTwice(SimulatedNode node) {
+        askToStop(node);
+        node.stop();
+        cluster.await("it has stopped", () -> !node.running());
     }
 
     private void askToStop(SimulatedNode node) {
@@ -241,9 +337,38 @@ class OldMachinesTest {
         intact.resume();
         cluster.runFor(10 * SECOND);
 
+        assertThatItKeepsItsVote(intact, newMachines.getFirst());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anIntactNodeKeepsItsVoteThoughEveryNodeStartsAgain(boolean metBefore) {
+        start(1, 3);
+        List<SimulatedNode> moved = cluster.nodes().subList(0, 2);
+        moved.forEach(SimulatedNode::kill);
+        List<Runnable> newMachines = moveAndMoveBack(moved);
+        if (metBefore) {
+            cluster.heal();
+            cluster.runFor(2 * SECOND);
+        }
+
+        moved.forEach(SimulatedNode::kill);
+        moved.forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+        SimulatedNode intact = cluster.nodes().getLast();
+        intact.kill();
+        intact.start();
+        cluster.heal();
+        cluster.runFor(10 * SECOND);
+
+        assertThatItKeepsItsVote(intact, newMachines.getFirst());
+    }
+
+    private void assertThatItKeepsItsVote(SimulatedNode intact, Runnable firstNewMachine) {
+        List<SimulatedNode> moved = cluster.nodesExcept(List.of(intact));
         assertThat(intact.node().cluster().status().waitingFor()).startsWith("n1, n2 run on old copies");
         moved.forEach(SimulatedNode::kill);
-        newMachines.getFirst().run();
+        firstNewMachine.run();
         moved.getFirst().start();
         cluster.awaitReady(List.of(moved.getFirst(), intact));
         assertThat(read("a", DISK)).isEqualTo(2);

@@ -65,6 +65,7 @@ public final class DiskSide {
     private @Nullable BootCheck bootCheck;
     private boolean bootAccepted;
     private @Nullable DiskMember member;
+    private boolean used;
     private boolean joining;
     private int storedLevel;
     private @Nullable Replay replay;
@@ -320,11 +321,16 @@ public final class DiskSide {
     }
 
     /**
-     * For a planned stop that leaves no majority. The folders may now be moved and used elsewhere, unseen by any node that
-     * could tell this one later. So its next start is checked as one after a reboot is.
+     * For a planned stop that may leave no majority. The folders may now be moved and used elsewhere, unseen by any node that
+     * could tell this one later. So its next start is checked as one after a reboot is. A disk that this process has not
+     * used stays as the last one left it.
+     *
+     * @param watched whether the rest of a majority runs on, and so can tell after all
      */
-    public void park() {
-        trust.tally.park();
+    public void park(boolean watched) {
+        if (used) {
+            trust.tally.park(watched);
+        }
     }
 
     /**
@@ -607,6 +613,7 @@ public final class DiskSide {
                 Objects.requireNonNull(context.charter()),
                 Objects.requireNonNull(image),
                 trust.tally);
+        used = true;
         trust.onMemberStarted(member.group.raft);
         image = null;
         checkedLog = null;

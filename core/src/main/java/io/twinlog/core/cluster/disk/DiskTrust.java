@@ -47,6 +47,8 @@ public final class DiskTrust {
     private boolean outnumbered;
     private boolean electable;
     private boolean pardoned;
+    /** Whether the doubt comes only from a stop that other nodes outlived. */
+    private boolean watched;
     /** The first term of the era that this disk went on in, or zero. It spreads as a fence does. */
     private long eraTerm;
 
@@ -133,6 +135,7 @@ public final class DiskTrust {
         awaited = List.of();
         pardoned = false;
         Tally.Verdict verdict = tally.judge(booted, image.flushCount());
+        watched = verdict == Tally.Verdict.WATCHED && !boot.amongStrangers;
         if (barred()) {
             return;
         }
@@ -248,7 +251,7 @@ public final class DiskTrust {
                 raft.advanceTerm(eraTerm);
             }
             pardoned = doubt.restsOnOperatorsWord();
-            if (doubt.isOver(raft)) {
+            if (doubt.isOver(raft) || (watched && hearing.sawNoOtherBootSince(tally.epochAtStart()))) {
                 LOG.info("This node's disk holds all that it may have forgotten");
                 startAfresh();
                 raft.setVotingFloor(Position.START);

@@ -221,6 +221,20 @@ final class Hearing {
         return Optional.empty();
     }
 
+    /**
+     * Whether the rest of a majority is still up in the epoch of this disk's last stop, and has noted this boot as the next.
+     * On another machine the disk would have been in doubt, and would have needed an answer from one of them.
+     */
+    boolean sawNoOtherBootSince(long epoch) {
+        List<Member> watchers = witnesses.stream()
+                .filter(knowsOurBoot)
+                .filter(peer -> peer.standing().up() && peer.standing().epoch() == epoch)
+                .filter(peer -> peer.report().diskTestimony().trust() == Trust.SOUND)
+                .map(Peer::disk)
+                .toList();
+        return newest(sources()).voters().hasQuorum(disk -> disk.equals(own.disk()) || watchers.contains(disk));
+    }
+
     /** Whether the disks that are not known to be old make a majority, and so hold every commit between them. */
     boolean soundMajority() {
         List<Log> sound = logs(trust -> trust == Trust.SOUND);

@@ -41,7 +41,7 @@ final class Rivals {
                 .toList();
         rivals.stream()
                 .filter(Peer::hasOtherHistory)
-                .filter(witness::exposes)
+                .filter(rival -> witness.exposes(rival) || hasForgottenOurEntry(rival))
                 .map(Peer::disk)
                 .forEach(exposed::add);
         exposed.retainAll(own.members());
@@ -96,6 +96,15 @@ final class Rivals {
         return side.stream()
                 .filter(peer -> peer.standing().leadsDisk()
                         && peer.report().disk().configuration().hasQuorum(working::contains));
+    }
+
+    /** A disk that has another entry where it once held ours has gone back, however often either node has started since. */
+    private boolean hasForgottenOurEntry(Peer rival) {
+        return context
+                .lineage()
+                .firstContradiction(Objects.requireNonNull(rival.lastBeacon()).lineage())
+                .stream()
+                .anyMatch(index -> witness.sawFlush(rival, index));
     }
 
     private boolean isFromBeforeOurEra(Peer peer) {

@@ -19,8 +19,23 @@ final class Tally {
     enum Verdict {
         CURRENT,
         OLD,
+        /** It matches a count that was parked while the rest of a majority ran on. They know if it was used elsewhere. */
+        WATCHED,
         /** The machine has restarted, or the disk has been used elsewhere since. */
         UNKNOWN
+    }
+
+    /** What a count says of a disk that matches it. A planned stop can lower that. It is stored by its ordinal. */
+    private enum Parking {
+        NONE(Verdict.CURRENT),
+        ALONE(Verdict.UNKNOWN),
+        WATCHED(Verdict.WATCHED);
+
+        final Verdict verdict;
+
+        Parking(Verdict verdict) {
+            this.verdict = verdict;
+        }
     }
 
     private static final long CONDEMNED = Long.MAX_VALUE;
@@ -30,7 +45,7 @@ final class Tally {
     /** As many as a count has room for. */
     private static final int MOST_ARRIVALS = 4;
 
-    /** A full record ends with whether the count is parked, and this much of the highest epoch. */
+    /** A full record ends with how the count is parked, and this much of the highest epoch. */
     private static final int EPOCH_BYTES = 6;
 
     /**
@@ -89,8 +104,10 @@ final class Tally {
 
     private long judgedDisk;
     private List<Integer> arrivals;
-    private boolean parked;
+    private Parking parking = Parking.NONE;
+    private boolean stopping;
     private long highestEpoch;
+    private final long epochAtStart;
 
     Tally(TallyStore store) {
         this.store = store;
@@ -99,9 +116,19 @@ final class Tally {
                 .toList();
         byte[] kept = store.read();
         if (kept.length == TallyStore.MAX_BYTES) {
-            parked = kept[kept.length - EPOCH_BYTES - 1] != 0;
+            parking = switch (kept[kept.length - EPOCH_BYTES - 1]) {
+                case 0 -> Parking.NONE;
+                case 2 -> Parking.WATCHED;
+                default -> Parking.ALONE;
+            };
             highestEpoch = new BigInteger(1, kept, kept.length - EPOCH_BYTES, EPOCH_BYTES).longValueExact();
         }
+        epochAtStart = highestEpoch;
+    }
+
+    /** The highest epoch that the earlier processes at this path have known. */
+    long epochAtStart() {
+        return epochAtStart;
     }
 
     /** The highest epoch that a node at this path has known since the machine started. No restored folder takes it back. */
@@ -116,9 +143,10 @@ final class Tally {
         }
     }
 
-    /** The count still exposes an old copy, but no longer vouches for this one. */
-    void park() {
-        parked = true;
+    /** The count still exposes an old copy, but no longer vouches for this one, whatever this process goes on to learn. */
+    void park(boolean watched) {
+        parking = watched ? Parking.WATCHED : Parking.ALONE;
+        stopping = true;
         rewrite();
     }
 
@@ -139,7 +167,8 @@ final class Tally {
                 .anyMatch(count -> count.hasLostTrackOf(disk.diskId()));
         return Count.read(store.read())
                 .map(count -> count.judge(disk, flushCount))
-                .filter(verdict -> verdict == Verdict.OLD || !(ranElsewhere || parked))
+                .filter(verdict -> verdict == Verdict.OLD || !ranElsewhere)
+                .map(verdict -> verdict == Verdict.CURRENT ? parking.verdict : verdict)
                 .findAny()
                 .orElse(Verdict.UNKNOWN);
     }
@@ -159,7 +188,9 @@ final class Tally {
     /** Starts the count of a disk that is new, or is known to be current. */
     void vouchFor(Identity disk, long flushCount) {
         vouched = disk;
-        parked = false;
+        if (!stopping) {
+            parking = Parking.NONE;
+        }
         write(disk, flushCount);
     }
 
@@ -200,7 +231,7 @@ final class Tally {
         for (int i = 0; i < MOST_ARRIVALS; i++) {
             out.writeInt(i < count.arrivals().size() ? count.arrivals().get(i) : 0);
         }
-        out.writeBoolean(parked)
+        out.writeByte(parking.ordinal())
                 .writeRaw(
                         ByteBuffer.allocate(Long.BYTES).putLong(highestEpoch).array(),
                         Long.BYTES - EPOCH_BYTES,

@@ -145,6 +145,12 @@ public final class Witness {
         return known != null && peer.report().disk().boots().lacks(known.bootCount(), known.bootId());
     }
 
+    /** Whether the peer's disk is known to have flushed this committed entry of our history. */
+    boolean sawFlush(Peer peer, long index) {
+        Sighting known = sightings.get(peer.disk());
+        return known != null && known.acknowledged() >= index;
+    }
+
     private void see(Peer peer) {
         DiskPhase phase = peer.standing().diskPhase();
         DiskReport disk = peer.report().disk();

@@ -3,6 +3,7 @@ package io.twinlog.core.cluster.messages;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -42,12 +43,17 @@ public record Lineage(long era, List<Mark> marks, long through, Mark seating) {
 
     /** Histories of two eras may differ on an operator's word, and are not compared here. */
     public boolean contradicts(Lineage other) {
-        if (!isKnown() || !other.isKnown() || era != other.era) {
-            return false;
-        }
-        long after = Math.max(marks.getFirst().index(), other.marks.getFirst().index());
-        long last = Math.min(through, other.through);
-        return !between(after, last).equals(other.between(after, last));
+        return !sharedRange(other).equals(other.sharedRange(this));
+    }
+
+    /** The first entry that is known to differ between the two histories. */
+    public OptionalLong firstContradiction(Lineage other) {
+        List<Mark> ours = sharedRange(other);
+        List<Mark> theirs = other.sharedRange(this);
+        return Stream.concat(ours.stream(), theirs.stream())
+                .filter(mark -> !ours.contains(mark) || !theirs.contains(mark))
+                .mapToLong(Mark::index)
+                .min();
     }
 
     /** Whether the other history has this one's latest roster too. */
@@ -60,7 +66,13 @@ public record Lineage(long era, List<Mark> marks, long through, Mark seating) {
         return other.isKnown() && seating.index() > other.marks.getFirst().index() && !other.marks.contains(seating);
     }
 
-    private List<Mark> between(long after, long last) {
+    /** This history's marks among the entries that both lists cover. */
+    private List<Mark> sharedRange(Lineage other) {
+        if (!isKnown() || !other.isKnown() || era != other.era) {
+            return List.of();
+        }
+        long after = Math.max(marks.getFirst().index(), other.marks.getFirst().index());
+        long last = Math.min(through, other.through);
         return marks.stream()
                 .filter(mark -> after < mark.index() && mark.index() <= last)
                 .toList();

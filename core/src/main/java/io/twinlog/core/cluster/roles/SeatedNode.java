@@ -132,14 +132,21 @@ final class SeatedNode implements Participant {
     void awaitTurnToStop(Runnable mayGo) {
         stopGuard.wish(() -> {
             stopping = true;
-            if (stopGuard.endsTheMajority()) {
-                disk.park();
-            }
+            parkUnlessSpare();
             mayGo.run();
         });
     }
 
+    private void parkUnlessSpare() {
+        if (stopGuard.mayEndTheMajority()) {
+            disk.park(stopGuard.isOutlived());
+        }
+    }
+
     void handOver(Runnable done) {
+        if (stopGuard.waits()) {
+            parkUnlessSpare();
+        }
         stopping = true;
         stopBy = context.now() + 2 * context.pace.patience();
         handedOver = done;

@@ -53,10 +53,18 @@ final class StopGuard {
         return mayGo != null;
     }
 
-    /** Whether a node that has been let go leaves no majority running. Clusters that need every seat anyway do not count. */
-    boolean endsTheMajority() {
+    /**
+     * Whether a node that goes now, in its turn or by force, has not been shown to be spare. Clusters that need every seat
+     * anyway do not count.
+     */
+    boolean mayEndTheMajority() {
         return context.roster().allSeats().size() >= FEWEST_SEATS
-                && (departure == Departure.WITH_ALL || tablesAreLostAnyway());
+                && (waits() || departure == Departure.WITH_ALL || !canGoOn(peer -> !claims(peer)));
+    }
+
+    /** Whether the others that run on make a majority with this node, once it is back. */
+    boolean isOutlived() {
+        return departure != Departure.WITH_ALL && withThisNodeAMajority(StopGuard::holdsTables);
     }
 
     /** The action must make the node say that it is stopping, before it sends another report. */
