@@ -9,7 +9,10 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.bugs.KnownBug;
+import io.twinlog.core.cluster.ClusterSettings.Sizes;
 import io.twinlog.core.cluster.ForeignFolderException;
+import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.core.node.NodeSettings;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.Disk;
 import java.util.List;
@@ -93,6 +96,34 @@ class OldMachinesTest {
         assertThat(read("a", MEMORY)).isEqualTo(intactRestart ? 0 : 2);
         assertThat(old).noneMatch(node -> node.node().cluster().status().epoch() > 2);
         assertThat(present).allMatch(node -> node.logDisk().kept().isEmpty() == intact.contains(node));
+    }
+
+    @Test
+    void aLostSeatRejoinsThoughTheSeatsChangedBackToTheFirstOnes() {
+        Sizes flushingEachEntry = new Sizes(1 << 20, 1 << 16, 1 << 20, 1 << 20, 1, 1 << 20);
+        cluster = SimulatedCluster.start(
+                1, 3, node -> new NodeSettings(node.with(flushingEachEntry), EngineSettings.DEFAULT));
+        List<SimulatedNode> first = cluster.nodes();
+        List<SimulatedNode> left = first.subList(0, 2);
+        SimulatedNode lost = first.getLast();
+        SimulatedNode added = cluster.addJoiner(first);
+        added.start();
+        cluster.await(cluster.changeSeats(first.getFirst(), cluster.nodes()));
+        cluster.awaitReady(cluster.nodes());
+        cluster.runFor(SECOND);
+        lost.kill();
+        assertThat(cluster.await(cluster.changeSeats(first.getFirst(), first)).done())
+                .isTrue();
+        cluster.nodes().forEach(SimulatedNode::cutPower);
+        left.forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+        cluster.await(cluster.declareLost(left.getFirst(), List.of(lost)));
+        cluster.awaitReady(left);
+
+        lost.start();
+
+        cluster.awaitReady(first);
+        assertThat(lost.logDisk().kept()).isEmpty();
     }
 
     @Test

@@ -241,10 +241,15 @@ public final class Peer {
                 Objects.requireNonNull(beacon).lineage(), report().roster(), context.lineage(), context.roster());
     }
 
-    /** A change from before feature level 4 has no mark, and a long lineage loses its start. The first seats show even then. */
+    /**
+     * A change from before feature level 4 has no mark, and a long lineage loses its start. The first seats show even then,
+     * unless a later change has brought them back.
+     */
     private boolean changedSeatsWithout(Lineage one, Roster ones, Lineage other, Roster others) {
+        boolean changedBack =
+                other.seating().index() >= Math.max(1, one.seating().index());
         return one.changedSeatsWithout(other)
-                || (one.isKnown() && other.isKnown() && !hasFirstSeats(ones) && hasFirstSeats(others));
+                || (one.isKnown() && other.isKnown() && !hasFirstSeats(ones) && hasFirstSeats(others) && !changedBack);
     }
 
     private boolean hasFirstSeats(Roster roster) {
