@@ -5,4 +5,4 @@
 - **Cause.** At three held packets `Turnstile` stopped reading, so NIO did not see the close, and the client was admitted.
 - **Fix.** Once the user is accepted, `HeldPackets.catchUp` reads until a poll of the socket brings nothing, and only then is the ID asked for. A larger limit on held packets would only have moved the bug. With real brokers, and 3, 50 or 200 packets of up to 4,000 bytes, 20 of 20 were evicted before, and none after.
 - **Test.** `ClusteredBrokersTest.withoutEpollAClientThatHasLeftBehindManyPacketsDisplacesNobody`
-- **Cost.** Each CONNECT takes one more round of its event loop. A client with a right key that sends without a pause can have 32 rounds of reads held, of up to 1 MiB each.
+- **Cost.** Each CONNECT takes one more round of its event loop. What it reads is held, [within a limit](backlogs-fill-a-brokers-memory.md).

@@ -51,6 +51,9 @@
       <resource-limit-setting match="single">
         <max-connections>1</max-connections>
       </resource-limit-setting>
+      <resource-limit-setting match="tardy">
+        <max-connections>1</max-connections>
+      </resource-limit-setting>
     </resource-limit-settings>
     <remoting-incoming-interceptors>
       <class-name>io.twinlog.artemis.Neighbors$Interceptor</class-name>

@@ -6,7 +6,6 @@ import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectPayload;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.util.ReferenceCountUtil;
-import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -73,12 +72,11 @@ final class ArtemisSide {
     }
 
     private static VarHandle field(String name, Class<?> type) {
-        try {
-            return MethodHandles.privateLookupIn(MQTTProtocolHandler.class, MethodHandles.lookup())
-                    .findVarHandle(MQTTProtocolHandler.class, name, type);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("the Twinlog plugin does not work with this version of Artemis", e);
-        }
+        return PrivateFields.find(MQTTProtocolHandler.class, name, type);
+    }
+
+    void use(Login login) {
+        login.addConnection(connection);
     }
 
     boolean allowsTakeovers() {
@@ -111,9 +109,9 @@ final class ArtemisSide {
         }
     }
 
-    /** Whether its user's limit lets it have a session beside the connections that have its real ID. */
-    boolean hasRoomAs(MqttConnectMessage stranger) {
-        return limits.keepPlaceApart(connection, stranger.payload().clientIdentifier());
+    /** Lets it have a session beside the connections that have its real ID, whatever its user's limit. */
+    void makeRoomBeside() {
+        limits.makeRoomBeside(connection);
     }
 
     void read(MqttMessage packet) {

@@ -17,18 +17,33 @@ final class HeldPackets {
     /** Netty reads up to a mebibyte in a round, so these take in more than the two ends of a socket buffer. */
     private static final int MOST_ROUNDS = 32;
 
+    /** The most that one connection takes to catch up, however small its packets are. */
+    static final long MOST_BYTES = 64 << 20;
+
+    private static final long BYTES_OF_OBJECTS = 256;
+    private static final long ROOM_POLL_MILLIS = 50;
+
     private final Channel channel;
+    private final BacklogRoom room;
     private final Queue<MqttMessage> packets = new ArrayDeque<>(2);
+    private long taken;
     private boolean catchingUp;
     private boolean hasRead;
     private boolean paused;
 
-    HeldPackets(Channel channel) {
+    HeldPackets(Channel channel, BacklogRoom room) {
+        this.room = room;
         this.channel = channel;
     }
 
     void add(MqttMessage packet) {
         packets.add(packet);
+        if (catchingUp) {
+            long bytes = BYTES_OF_OBJECTS
+                    + (packet.decoderResult().isSuccess() ? packet.fixedHeader().remainingLength() : 0);
+            taken += bytes;
+            room.take(bytes);
+        }
         pauseIfFull();
     }
 
@@ -51,16 +66,23 @@ final class HeldPackets {
     CompletableFuture<Boolean> catchUp() {
         CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
         catchingUp = true;
-        pauseIfFull();
         awaitQuietRound(MOST_ROUNDS, caughtUp);
         return caughtUp;
     }
 
     private void awaitQuietRound(int roundsLeft, CompletableFuture<Boolean> caughtUp) {
+        pauseIfFull();
+        if (paused && channel.isOpen() && taken < MOST_BYTES) {
+            var unused = channel.eventLoop()
+                    .schedule(() -> awaitQuietRound(roundsLeft, caughtUp), ROOM_POLL_MILLIS, TimeUnit.MILLISECONDS);
+            return;
+        }
         hasRead = false;
         Runnable afterRound = () -> {
-            if (hasRead && roundsLeft > 1) {
-                awaitQuietRound(roundsLeft - 1, caughtUp);
+            // A round that ran out of room does not count.
+            int left = paused ? roundsLeft : roundsLeft - 1;
+            if (hasRead && left > 0) {
+                awaitQuietRound(left, caughtUp);
             } else {
                 catchingUp = false;
                 pauseIfFull();
@@ -75,11 +97,13 @@ final class HeldPackets {
         while (!packets.isEmpty()) {
             reader.accept(packets.remove());
         }
+        room.giveBack(this, taken);
+        taken = 0;
         pauseIfFull();
     }
 
     private void pauseIfFull() {
-        boolean isFull = packets.size() >= MOST && !catchingUp;
+        boolean isFull = packets.size() >= MOST && !(catchingUp && taken < MOST_BYTES && room.allowsMore(this, taken));
         if (isFull != paused && channel.isOpen()) {
             paused = isFull;
             channel.config().setAutoRead(!isFull);

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 
 /**
  * The order in which one broker's connections with the same client ID get to Artemis. It too closes the older of two, but goes
@@ -40,36 +39,14 @@ final class LocalIds {
         if (other != null && other.admittedAt.compareTo(admittedAt) >= 0) {
             return Optional.empty();
         }
-        return Optional.of(take(clientId, holder, admittedAt, ended, released));
-    }
-
-    /**
-     * Like {@link #queue}, for a client that has left and needs the session of the connection before it. Empty if that one is not
-     * to be displaced.
-     */
-    synchronized Optional<CompletableFuture<?>> queueForSession(
-            String clientId, Turnstile holder, Predicate<Turnstile> mayGo, CompletableFuture<?> ended) {
-        return latest(clientId)
-                .filter(other -> mayGo.test(other.holder))
-                .map(other -> take(
-                        clientId, holder, other.admittedAt, ended, CompletableFuture.allOf(other.released, ended)));
-    }
-
-    private CompletableFuture<?> take(
-            String clientId,
-            Turnstile holder,
-            Version admittedAt,
-            CompletableFuture<?> ended,
-            CompletableFuture<?> released) {
-        Place other = latest.get(clientId);
         CompletableFuture<?> turn = other == null ? CompletableFuture.completedFuture(true) : other.gone;
         Place place = new Place(holder, admittedAt, CompletableFuture.allOf(turn, ended), released);
         latest.put(clientId, place);
         var unused = place.gone.runAfterBoth(released, () -> forget(clientId, place));
         if (other != null) {
-            other.holder.dismiss(Loss.DISPLACED);
+            other.holder.onLost(Loss.DISPLACED);
         }
-        return turn;
+        return Optional.of(turn);
     }
 
     private synchronized void forget(String clientId, Place place) {

@@ -1,9 +1,14 @@
 package io.twinlog.artemis;
 
+import io.twinlog.protocol.Version;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.WeakHashMap;
+import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
+import org.jspecify.annotations.Nullable;
 
 /** A user and password that Twinlog has accepted. The connections that use it keep it alive, and share its roles. */
 final class Login {
@@ -27,12 +32,22 @@ final class Login {
     /** As the user's row had it, so of the bytes that the client sent. */
     private final String keyHash;
 
+    private final Set<RemotingConnection> connections = Collections.newSetFromMap(new WeakHashMap<>(2));
+
     private List<String> roles;
     /** The key that its user was last seen to get. */
     private String latestKeyHash;
 
     private Fate fate = Fate.EXISTS;
     private long askedAt;
+    /** The version of the last look-up that found its own user. Changes up to there are no news. */
+    private Version ownAt = Version.ZERO;
+    /** The version of the last change that it took. */
+    private Version followedTo = Version.ZERO;
+
+    private long followedAt;
+    /** The first look-up that found the row's present key, if no change has explained that key. */
+    private Users.@Nullable Found strange;
 
     Login(Name name, Users.User user, long askedAt, Set<Login> siblings) {
         this.name = name;
@@ -47,27 +62,66 @@ final class Login {
      * Takes a look-up's answer. A user who is disabled or has a new key keeps its roles for the open connections, and one who is
      * deleted has none. A row whose key was not seen to change may be somebody else's, so it can only take roles away.
      */
-    synchronized void learn(Optional<Users.User> user, long whenAsked) {
-        if (whenAsked - askedAt < 0) {
+    synchronized void learn(Users.Found found, long whenAsked) {
+        // Versions alone would not do, since the nodes may have become another cluster.
+        boolean isOvertaken = whenAsked - followedAt < 0 && found.version().compareTo(followedTo) < 0;
+        if (whenAsked - askedAt < 0 || isOvertaken) {
             return;
         }
         askedAt = whenAsked;
+        Optional<Users.User> user = found.user();
         fate = fateWith(user, fate);
         if (fate != Fate.EXISTS) {
             roles = List.of();
+            strange = null;
         } else if (isOwn(user)) {
             roles = user.orElseThrow().roles();
+            latestKeyHash = user.orElseThrow().keyHash();
+            ownAt = found.version();
+            strange = null;
         } else {
             roles = roles.stream().filter(user.orElseThrow().roles()::contains).toList();
+            strange = isStrange(user.orElseThrow().keyHash()) ? strange : found;
         }
     }
 
     /** Takes a change of the row. It may be older than a look-up, so it leaves the roles alone. */
-    synchronized void follow(Optional<Users.User> before, Optional<Users.User> after) {
+    synchronized void follow(Optional<Users.User> before, Optional<Users.User> after, Version version) {
+        if (version.compareTo(ownAt) <= 0) {
+            return;
+        }
+        followedTo = version;
+        followedAt = System.nanoTime();
         fate = fateWith(after, fateWith(before, fate));
         if (after.isPresent() && isOwn(before)) {
             latestKeyHash = after.get().keyHash();
         }
+        if (fate != Fate.EXISTS || isStrange(latestKeyHash)) {
+            strange = null;
+        }
+    }
+
+    private boolean isStrange(String hash) {
+        return strange != null && strange.user().orElseThrow().keyHash().equals(hash);
+    }
+
+    /** Whether the watch may yet show that the row's key is only a new one of the same user. */
+    synchronized boolean awaitsWatch(Version watchedThrough) {
+        return strange != null && strange.version().compareTo(watchedThrough) > 0;
+    }
+
+    /** Gives its connections up, if the watch has missed how the row got its key. The name may be another user's by now. */
+    synchronized List<RemotingConnection> takeDoubtful(Version watchedThrough) {
+        if (strange == null || awaitsWatch(watchedThrough)) {
+            return List.of();
+        }
+        List<RemotingConnection> doubtful = List.copyOf(connections);
+        connections.clear();
+        return doubtful;
+    }
+
+    synchronized void addConnection(RemotingConnection connection) {
+        connections.add(connection);
     }
 
     private Fate fateWith(Optional<Users.User> row, Fate earlier) {

@@ -23,7 +23,7 @@ final class Logins implements AutoCloseable {
     private static final long PATIENCE_MILLIS = 1000;
     private static final long PROBE_PAUSE_MILLIS = 250;
 
-    private final Function<String, CompletableFuture<Optional<Users.User>>> users;
+    private final Function<String, CompletableFuture<Users.Found>> users;
     private final LoginsInUse inUse;
     private final Cache<RemotingConnection, Set<Login>> checked =
             Caffeine.newBuilder().weakKeys().build();
@@ -33,7 +33,7 @@ final class Logins implements AutoCloseable {
 
     private volatile boolean closed;
 
-    Logins(LoginsInUse inUse, Function<String, CompletableFuture<Optional<Users.User>>> users) {
+    Logins(LoginsInUse inUse, Function<String, CompletableFuture<Users.Found>> users) {
         this.inUse = inUse;
         this.users = users;
     }
@@ -67,6 +67,7 @@ final class Logins implements AutoCloseable {
         boolean allowed = own.contains(login) || checkNow(login.name).isPresent();
         if (allowed) {
             own.add(login);
+            login.addConnection(connection);
         }
         return allowed;
     }
@@ -77,10 +78,11 @@ final class Logins implements AutoCloseable {
 
     private CompletableFuture<Optional<Login>> check(Login.Name name, String keyHash) {
         long askedAt = System.nanoTime();
-        return users.apply(name.user()).thenApply(user -> {
-            Optional<Login> accepted =
-                    user.filter(found -> found.accepts(keyHash)).map(found -> inUse.findOrAdd(name, found, askedAt));
-            accepted.or(() -> inUse.find(name)).ifPresent(login -> login.learn(user, askedAt));
+        return users.apply(name.user()).thenApply(found -> {
+            Optional<Login> accepted = found.user()
+                    .filter(user -> user.accepts(keyHash))
+                    .map(user -> inUse.findOrAdd(name, user, askedAt));
+            accepted.or(() -> inUse.find(name)).ifPresent(login -> inUse.learn(login, found, askedAt));
             return accepted;
         });
     }

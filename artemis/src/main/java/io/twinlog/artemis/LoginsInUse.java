@@ -2,27 +2,28 @@ package io.twinlog.artemis;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.twinlog.protocol.Version;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 
-/**
- * The logins of one table of users that some connection still holds. All the brokers of a JVM share them, since a login module
- * cannot tell which of those asks.
- */
+/** The logins that some connection of one broker still holds, and what look-ups and the watch show of their users. */
 final class LoginsInUse {
-    private static final Map<String, LoginsInUse> BY_TABLES = new ConcurrentHashMap<>();
-
     /** Each login holds its user's set, which is also the lock for it. */
     private final Cache<String, Set<Login>> byUser =
             Caffeine.newBuilder().weakValues().build();
 
-    static LoginsInUse of(String tables) {
-        return BY_TABLES.computeIfAbsent(tables, first -> new LoginsInUse());
+    private final Consumer<RemotingConnection> closer;
+    private final Set<Login> awaitingWatch = Collections.newSetFromMap(new WeakHashMap<>());
+    private Version watchedThrough = Version.ZERO;
+
+    /** @param closer closes, with no wait, a connection whose user may have been replaced */
+    LoginsInUse(Consumer<RemotingConnection> closer) {
+        this.closer = closer;
     }
 
     Optional<Login> find(Login.Name name) {
@@ -50,5 +51,23 @@ final class LoginsInUse {
                 return login;
             });
         }
+    }
+
+    synchronized void learn(Login login, Users.Found found, long askedAt) {
+        login.learn(found, askedAt);
+        if (!settle(login)) {
+            awaitingWatch.add(login);
+        }
+    }
+
+    /** The watch has told of all changes up to this version that it ever will. */
+    synchronized void onWatched(Version through) {
+        watchedThrough = through;
+        awaitingWatch.removeIf(this::settle);
+    }
+
+    private boolean settle(Login login) {
+        login.takeDoubtful(watchedThrough).forEach(closer);
+        return !login.awaitsWatch(watchedThrough);
     }
 }

@@ -4,12 +4,15 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.ServerSession;
 import org.apache.activemq.artemis.core.settings.impl.ResourceLimitSettings;
 import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One broker's limits on its users' sessions. Artemis counts a client only once it has a session, and by then it has displaced
@@ -21,9 +24,15 @@ final class SessionLimits {
 
     private record Place(String user, String clientId) {}
 
+    /** A limit from here on needs no raising, which could overflow it. */
+    private static final int NEVER_REACHED = 1 << 30;
+
     private final ActiveMQServer server;
     private final Map<RemotingConnection, Place> kept = new ConcurrentHashMap<>();
     private final Map<String, Object> turns = new ConcurrentHashMap<>();
+    private final Set<RemotingConnection> guests = ConcurrentHashMap.newKeySet();
+    /** By how much each user's limit in Artemis is above the true one. */
+    private final Map<String, Integer> raised = new ConcurrentHashMap<>();
 
     SessionLimits(ActiveMQServer server) {
         this.server = server;
@@ -40,10 +49,23 @@ final class SessionLimits {
         return most < 0 ? new Room(true, true) : keepPlace(connection, user, clientId, most);
     }
 
-    /** Gives a connection that will displace nobody a place of its own, if there is one. */
-    boolean keepPlaceApart(MQTTConnection connection, String madeUpId) {
+    /**
+     * For a client that has left, and is heard under a made-up ID. It still shares the place of its real one, so Artemis's own
+     * limit is raised by one until it is gone. Others are held to the true limit here.
+     */
+    synchronized void makeRoomBeside(MQTTConnection connection) {
         Place shared = kept.get(connection);
-        return shared == null || keepPlace(connection, shared.user, madeUpId).forTheClient;
+        if (shared != null && mostSessions(shared.user) < NEVER_REACHED && guests.add(connection)) {
+            raise(shared.user, 1);
+        }
+    }
+
+    private synchronized void raise(String user, int by) {
+        ResourceLimitSettings limits = settingsOf(user);
+        if (limits != null) {
+            int most = mostSessions(user);
+            limits.setMaxSessions(most + raised.merge(user, by, Integer::sum));
+        }
     }
 
     private synchronized Room keepPlace(MQTTConnection connection, String user, String clientId, int most) {
@@ -55,18 +77,23 @@ final class SessionLimits {
             return new Room(false, false);
         }
         kept.put(connection, new Place(user, clientId));
-        return new Room(true, holders.size() < most);
+        return new Room(true, holders.size() - raised.getOrDefault(user, 0) < most);
     }
 
     /** The connection was refused, or its session has closed. */
     void givePlaceUp(MQTTConnection connection) {
-        kept.remove(connection);
+        Place place = kept.remove(connection);
+        if (guests.remove(connection) && place != null) {
+            // Artemis may be counting sessions for another client, and reads the limit after that.
+            CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(() -> raise(place.user, -1));
+        }
     }
 
     /** Whether a session of another protocol would take a place that is kept. */
     boolean keepsTheRest(String user) {
         int most = mostSessions(user);
-        return most >= 0 && !kept.isEmpty() && new HashSet<>(holders(user).values()).size() >= most;
+        boolean artemisKnowsAll = kept.isEmpty() && raised.getOrDefault(user, 0) == 0;
+        return most >= 0 && !artemisKnowsAll && new HashSet<>(holders(user).values()).size() >= most;
     }
 
     /** The client ID of each MQTT connection with a place or a session, and each session of another protocol. */
@@ -92,8 +119,16 @@ final class SessionLimits {
 
     /** Negative if there is no limit. */
     private int mostSessions(String user) {
-        ResourceLimitSettings limits =
-                server.getConfiguration().getResourceLimitSettings().get(user);
-        return limits == null ? -1 : limits.getMaxSessions();
+        ResourceLimitSettings limits = settingsOf(user);
+        if (limits == null) {
+            return -1;
+        }
+        synchronized (this) {
+            return limits.getMaxSessions() - raised.getOrDefault(user, 0);
+        }
+    }
+
+    private @Nullable ResourceLimitSettings settingsOf(String user) {
+        return server.getConfiguration().getResourceLimitSettings().get(user);
     }
 }

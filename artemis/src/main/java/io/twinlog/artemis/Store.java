@@ -7,6 +7,10 @@ import io.twinlog.registry.Arrival;
 import io.twinlog.registry.Registry;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
+import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +18,7 @@ import org.slf4j.LoggerFactory;
 /** A running broker's use of Twinlog. The broker starts whether or not that is up, and its registry opens when it can. */
 final class Store implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Store.class);
+    private static final long WARNING_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     final Logins logins;
 
@@ -21,6 +26,7 @@ final class Store implements AutoCloseable {
     private final String broker;
     private final Users users;
     private final UserWatch userWatch;
+    private final AtomicLong nextWarning = new AtomicLong(System.nanoTime());
     /** Replaced when the nodes have become another cluster, as after a restore. */
     private volatile Twinlog db;
     /** Replaced after each failure. Devices that connect meanwhile wait for the present attempt. */
@@ -34,10 +40,25 @@ final class Store implements AutoCloseable {
         this.broker = broker;
         this.db = settings.client().connect();
         this.users = new Users(settings.name());
-        LoginsInUse inUse = LoginsInUse.of(settings.name());
+        LoginsInUse inUse = new LoginsInUse(Store::closeConnection);
         this.logins = new Logins(inUse, user -> users.find(db, user));
         this.userWatch = new UserWatch(users, inUse);
         open();
+    }
+
+    /** Artemis must hear of an MQTT connection's end from its {@link Turnstile}. */
+    private static void closeConnection(RemotingConnection connection) {
+        String why = "its user's key has changed unseen, so the name may be another user's";
+        LOG.warn("The connection from {} is closed: {}", connection.getRemoteAddress(), why);
+        if (connection instanceof MQTTConnection) {
+            connection.getTransportConnection().forceClose();
+        } else {
+            var unused = CompletableFuture.runAsync(() -> connection.fail(new ActiveMQSecurityException(why)));
+        }
+    }
+
+    boolean hasTables(String name) {
+        return settings.name().equals(name);
     }
 
     private synchronized void open() {
@@ -78,6 +99,17 @@ final class Store implements AutoCloseable {
             db.close();
             db = settings.client().connect();
             open();
+        }
+    }
+
+    /** Says now and then why Twinlog could not admit a client. The error names each seat's problem. */
+    void noteUnavailable(Throwable error) {
+        long now = System.nanoTime();
+        long due = nextWarning.get();
+        if (now - due >= 0 && nextWarning.compareAndSet(due, now + WARNING_PAUSE_NANOS)) {
+            LOG.warn(
+                    "MQTT clients are being refused: {}",
+                    TwinlogException.unwrap(error).getMessage());
         }
     }
 

@@ -13,11 +13,13 @@ import io.twinlog.client.Arguments;
 import io.twinlog.protocol.Version;
 import io.twinlog.registry.Admission;
 import io.twinlog.registry.Arrival;
+import io.twinlog.registry.Listener;
 import io.twinlog.registry.Loss;
 import io.twinlog.registry.Registration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A client that has sent its packets and left takes no ID, since its next connection may have that by now. They are still delivered.
  */
-final class Turnstile extends ChannelDuplexHandler {
+final class Turnstile extends ChannelDuplexHandler implements Listener {
     private static final byte SESSION_TAKEN_OVER = (byte) 0x8E;
     private static final byte SERVER_SHUTTING_DOWN = (byte) 0x8B;
 
@@ -45,6 +47,7 @@ final class Turnstile extends ChannelDuplexHandler {
     private final ArtemisSide artemis;
     private final LocalIds ids;
     private final HeldPackets held;
+    private final Intake.Ticket ticket;
     /** Completes once Artemis will do no more for this connection. */
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
@@ -55,18 +58,16 @@ final class Turnstile extends ChannelDuplexHandler {
     /** Set once Twinlog and Artemis have both accepted it, which also keeps it in use. */
     private @Nullable Login login;
 
-    /** The broker's connection that had the ID when the CONNECT came. */
-    private @Nullable Turnstile predecessor;
     /** Set once all that is left is to deliver its packets, which no later connection need cut short. */
-    private volatile boolean onlyDelivers;
+    private boolean onlyDelivers;
 
-    private boolean isQueued;
     private boolean closed;
     private @Nullable Throwable failure;
     private @Nullable Loss loss;
     private volatile @Nullable ChannelHandlerContext context;
 
-    Turnstile(Store store, ArtemisSide artemis, LocalIds ids, HeldPackets held) {
+    Turnstile(Store store, ArtemisSide artemis, LocalIds ids, HeldPackets held, Intake.Ticket ticket) {
+        this.ticket = ticket;
         this.held = held;
         this.store = store;
         this.artemis = artemis;
@@ -103,7 +104,6 @@ final class Turnstile extends ChannelDuplexHandler {
             speaksMqtt5 = Connects.isMqtt5(first);
             idIsAssigned = first.payload().clientIdentifier().isEmpty();
             connect = idIsAssigned ? Connects.withNewId(first) : first;
-            predecessor = ids.latest(clientId()).map(LocalIds.Place::holder).orElse(null);
             Connects.flaw(first).ifPresentOrElse(this::refuse, () -> then(store.arrive(), this::checkUser));
         } else if (state == State.ADMITTING && !isConnect) {
             held.add(message);
@@ -134,7 +134,7 @@ final class Turnstile extends ChannelDuplexHandler {
                 .whenCompleteAsync(
                         (done, error) -> {
                             if (error != null && state == State.ADMITTING) {
-                                refuse(Refusal.of(error));
+                                refuseFor(error);
                             }
                         },
                         context().executor());
@@ -146,16 +146,21 @@ final class Turnstile extends ChannelDuplexHandler {
             if (found.isEmpty()) {
                 refuse(Refusal.BAD_USER);
             } else {
-                then(
-                        artemis.objection(client, speaksMqtt5),
-                        objection ->
-                                objection.ifPresentOrElse(this::closeWith, () -> onAccepted(found.get(), arrival)));
+                then(ticket.await(Intake.Step.VETTING), unused -> askArtemis(found.get(), arrival));
             }
+        });
+    }
+
+    private void askArtemis(Login found, Arrival arrival) {
+        then(artemis.objection(connect().payload(), speaksMqtt5), objection -> {
+            ticket.leave();
+            objection.ifPresentOrElse(this::closeWith, () -> onAccepted(found, arrival));
         });
     }
 
     private void onAccepted(Login accepted, Arrival arrival) {
         login = accepted;
+        artemis.use(accepted);
         then(held.catchUp(), unused -> askForId(arrival));
     }
 
@@ -176,8 +181,8 @@ final class Turnstile extends ChannelDuplexHandler {
         MqttConnectPayload client = connect().payload();
         Arguments arguments = Users.arguments(client.userName(), client.passwordInBytes());
         CompletableFuture<Admission> admission = artemis.allowsTakeovers()
-                ? arrival.admitAsync(clientId(), arguments, this::dismiss)
-                : arrival.admitIfFreeAsync(clientId(), arguments, this::dismiss);
+                ? arrival.admitAsync(clientId(), arguments, this)
+                : arrival.admitIfFreeAsync(clientId(), arguments, this);
         var unusedCancel = ended.thenRun(() -> admission.cancel(false));
         CompletableFuture<Boolean> released = ended.thenCompose(over -> admission)
                 .thenCompose(admitted -> {
@@ -198,29 +203,19 @@ final class Turnstile extends ChannelDuplexHandler {
                 idIsFree ? ids.queue(clientId, this, Version.ZERO, ended, ended) : Optional.empty();
         if (turn.isEmpty()) {
             connect = Connects.asAStranger(connect());
-            if (!artemis.hasRoomAs(connect())) {
-                turn = ids.queueForSession(clientId, this, this::mayTakeSessionOf, ended);
-            }
+            artemis.makeRoomBeside();
         }
-        turn.ifPresentOrElse(this::passOnAt, this::passOn);
-    }
-
-    /** One that came later may be this device's next connection, or be waiting for this one. */
-    private boolean mayTakeSessionOf(Turnstile other) {
-        return !isQueued
-                && (other.onlyDelivers || !other.isOpen() || (other.equals(predecessor) && artemis.allowsTakeovers()));
+        passOnAt(turn.orElseGet(() -> CompletableFuture.completedFuture(true)));
     }
 
     private void passOnAt(CompletableFuture<?> turn) {
-        isQueued = true;
-        then(turn, unused -> passOn());
+        then(turn, unused -> then(ticket.await(Intake.Step.SESSION), place -> passOn()));
     }
 
     private void passOn() {
         state = State.CONNECTING;
         artemis.connect(connect(), idIsAssigned);
         connect = null;
-        predecessor = null;
         held.drainTo(artemis::read);
         if (closed) {
             end();
@@ -232,14 +227,16 @@ final class Turnstile extends ChannelDuplexHandler {
         var unusedWrite = context().write(packet, promise);
         if (state == State.CONNECTING && packet instanceof MqttConnAckMessage) {
             state = State.OPEN;
+            ticket.leave();
             if (loss != null) {
-                dismiss(loss);
+                onLost(loss);
             }
         }
     }
 
     /** From any thread. */
-    void dismiss(Loss why) {
+    @Override
+    public void onLost(Loss why) {
         context().executor().execute(() -> {
             loss = why;
             if (state == State.ADMITTING && !onlyDelivers) {
@@ -251,6 +248,21 @@ final class Turnstile extends ChannelDuplexHandler {
                 close();
             }
         });
+    }
+
+    @Override
+    public CompletionStage<Boolean> isStillOpen() {
+        return CompletableFuture.completedFuture(held)
+                .thenComposeAsync(HeldPackets::catchUp, context().executor())
+                .thenApply(caughtUp -> isOpen());
+    }
+
+    private void refuseFor(Throwable error) {
+        Refusal why = Refusal.of(error);
+        if (why == Refusal.UNAVAILABLE) {
+            store.noteUnavailable(error);
+        }
+        refuse(why);
     }
 
     /** A rightful client that has left would never hear of a refusal, so its packets are delivered all the same. */
@@ -295,9 +307,11 @@ final class Turnstile extends ChannelDuplexHandler {
     private void end() {
         if (state != State.OVER) {
             state = State.OVER;
-            predecessor = null;
             held.drainTo(ReferenceCountUtil::release);
-            var unused = artemis.hangUp(failure).whenComplete((done, error) -> ended.complete(true));
+            var unused = artemis.hangUp(failure).whenComplete((done, error) -> {
+                ticket.leave();
+                ended.complete(true);
+            });
         }
     }
 }

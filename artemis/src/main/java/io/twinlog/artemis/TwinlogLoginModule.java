@@ -1,6 +1,7 @@
 package io.twinlog.artemis;
 
 import java.io.IOException;
+import java.lang.invoke.VarHandle;
 import java.security.Principal;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ import javax.security.auth.callback.UnsupportedCallbackException;
 import javax.security.auth.login.FailedLoginException;
 import javax.security.auth.login.LoginException;
 import javax.security.auth.spi.LoginModule;
+import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 import org.apache.activemq.artemis.spi.core.security.jaas.JaasCallbackHandler;
 import org.apache.activemq.artemis.spi.core.security.jaas.NoCacheLoginException;
 import org.apache.activemq.artemis.spi.core.security.jaas.RolePrincipal;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives Artemis's own security the users and roles in Twinlog. It goes through the {@link TwinlogPlugin}'s client. */
 public final class TwinlogLoginModule implements LoginModule {
+    private static final VarHandle CONNECTION =
+            PrivateFields.find(JaasCallbackHandler.class, "remotingConnection", RemotingConnection.class);
+
     private final List<Principal> principals = new ArrayList<>();
     private Subject subject = new Subject();
     private CallbackHandler handler = callbacks -> {};
@@ -59,7 +64,9 @@ public final class TwinlogLoginModule implements LoginModule {
 
     /** Only a login that leads to a session may be one that is in use, since the plugin checks those. The console's does not. */
     private Login find(String user, String password) throws LoginException {
-        Logins logins = TwinlogPlugin.storeOf(tables)
+        RemotingConnection connection =
+                handler instanceof JaasCallbackHandler broker ? (RemotingConnection) CONNECTION.get(broker) : null;
+        Logins logins = TwinlogPlugin.storeOf(tables, connection)
                 .orElseThrow(
                         () -> new NoCacheLoginException("no Twinlog plugin with the tables " + tables + " is running"))
                 .logins;

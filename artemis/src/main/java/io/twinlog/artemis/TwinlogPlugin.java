@@ -1,5 +1,7 @@
 package io.twinlog.artemis;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.Serializable;
@@ -8,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
@@ -33,7 +36,13 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     /** For the login module, which JAAS makes anew for each login. */
     private static final Set<TwinlogPlugin> RUNNING = new CopyOnWriteArraySet<>();
 
+    /** Tells the login module which of the JVM's brokers asks. They may use different clusters. */
+    private static final Cache<RemotingConnection, Store> STORES =
+            Caffeine.newBuilder().weakKeys().weakValues().build();
+
     private final LocalIds ids = new LocalIds();
+    private final BacklogRoom backlogs = new BacklogRoom();
+    private final Intake intake = new Intake(System::nanoTime);
     private Map<String, String> properties = Map.of();
     private @Nullable Settings settings;
     private volatile @Nullable Store store;
@@ -108,10 +117,13 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     /** Artemis calls this on the connection's own thread, before it has decoded a packet. */
     @Override
     public void afterCreateConnection(RemotingConnection connection) {
+        Store open = store;
+        if (open != null) {
+            STORES.put(connection, open);
+        }
         if (!(connection instanceof MQTTConnection mqtt)) {
             return;
         }
-        Store open = store;
         Channel channel =
                 connection.getTransportConnection() instanceof NettyConnection netty ? netty.getNettyChannel() : null;
         ChannelHandlerContext artemis =
@@ -122,7 +134,8 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             connection.getTransportConnection().close();
         } else {
             ArtemisSide side = new ArtemisSide(server, Objects.requireNonNull(limits), mqtt, artemis);
-            Turnstile turnstile = new Turnstile(open, side, ids, new HeldPackets(artemis.channel()));
+            Turnstile turnstile =
+                    new Turnstile(open, side, ids, new HeldPackets(artemis.channel(), backlogs), intake.newTicket());
             artemis.pipeline().addBefore(artemis.name(), "twinlog", turnstile);
         }
     }
@@ -166,12 +179,11 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
         }
     }
 
-    /** The store of the oldest running plugin whose tables have this name. */
-    static Optional<Store> storeOf(String tables) {
-        return RUNNING.stream()
-                .filter(plugin ->
-                        plugin.settings != null && plugin.settings.name().equals(tables))
-                .flatMap(plugin -> Optional.ofNullable(plugin.store).stream())
+    /** The store of the connection's broker. For a login with none, that of the oldest running plugin whose tables have this name. */
+    static Optional<Store> storeOf(String tables, @Nullable RemotingConnection connection) {
+        Stream<Store> own = Stream.ofNullable(connection == null ? null : STORES.getIfPresent(connection));
+        return Stream.concat(own, RUNNING.stream().flatMap(plugin -> Stream.ofNullable(plugin.store)))
+                .filter(store -> store.hasTables(tables))
                 .findFirst();
     }
 }

@@ -33,6 +33,11 @@ final class UserWatch {
         return db.watchAsync(users.table, List.of(), null, event -> {
                     if (event instanceof WatchEvent.Changes batch) {
                         batch.changes().forEach(this::tell);
+                        logins.onWatched(batch.through());
+                    } else if (event instanceof WatchEvent.Gap gap) {
+                        logins.onWatched(gap.resumesAfter());
+                    } else if (event instanceof WatchEvent.Reset reset) {
+                        logins.onWatched(reset.start());
                     } else if (event instanceof WatchEvent.Ended) {
                         watchLater(db);
                     }
@@ -40,6 +45,8 @@ final class UserWatch {
                 .handle((watch, error) -> {
                     if (error != null) {
                         watchLater(db);
+                    } else {
+                        logins.onWatched(watch.start());
                     }
                     return error == null;
                 });
@@ -55,7 +62,7 @@ final class UserWatch {
 
     private void tell(WatchEvent.Change change) {
         for (Login login : logins.ofUser(change.row().getString("name"))) {
-            login.follow(user(change.oldRow()), user(change.newRow()));
+            login.follow(user(change.oldRow()), user(change.newRow()), change.version());
         }
     }
 

@@ -6,12 +6,15 @@ import static io.twinlog.protocol.ColumnType.BOOL;
 import static io.twinlog.protocol.ColumnType.STRING;
 
 import io.twinlog.client.Arguments;
+import io.twinlog.client.Prepared;
 import io.twinlog.client.Row;
+import io.twinlog.client.RowStep;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Version;
 import io.twinlog.registry.Claim;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -28,6 +31,9 @@ final class Users {
             return enabled && keyHash.equals(givenHash);
         }
     }
+
+    /** A look-up's answer, and the version at which it held. */
+    record Found(Optional<User> user, Version version) {}
 
     final String table;
 
@@ -55,14 +61,16 @@ final class Users {
         return Arguments.of(user, hash(key));
     }
 
-    CompletableFuture<Optional<User>> find(Twinlog db, String name) {
+    CompletableFuture<Found> find(Twinlog db, String name) {
+        Steps steps = new Steps();
+        RowStep get = steps.get(table, with("name", name));
         return db.reads()
-                .getAsync(table, with("name", name))
+                .runAsync(Prepared.once(steps.toProgram()), Arguments.none())
+                .thenApply(result -> new Found(result.row(get).map(Users::read), result.version()))
                 .exceptionallyCompose(error -> TwinlogException.unwrap(error) instanceof TwinlogException failure
                                 && failure.code() == ErrorCode.TOO_LARGE
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : CompletableFuture.failedFuture(error))
-                .thenApply(row -> row.map(Users::read));
+                        ? CompletableFuture.completedFuture(new Found(Optional.empty(), Version.ZERO))
+                        : CompletableFuture.failedFuture(error));
     }
 
     static User read(Row row) {

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.client.ActiveMQClient;
 import org.apache.activemq.artemis.api.core.client.ClientSession;
@@ -95,6 +96,7 @@ class ClusteredBrokersTest {
         try {
             assertThatThrownBy(() -> coreSession("newcomer")).isInstanceOf(ActiveMQSecurityException.class);
             assertThat(connect(east.port, as("late")).answer()).isEqualTo(UNAVAILABLE);
+            east.awaitLog("MQTT clients are being refused");
             assertThatThrownBy(() -> coreSession("app")).isInstanceOf(ActiveMQSecurityException.class);
 
             assertThat(reader.subscribe("outage")).isTrue();
@@ -164,6 +166,23 @@ class ClusteredBrokersTest {
             east.signal("CONT");
         }
         assertThat(List.of(reader.receive(), reader.receive())).containsExactlyInAnyOrder("first", "second");
+    }
+
+    @Test
+    void aClientThatSendsAndLeavesIsHeardThoughItsNextConnectionHasItsUsersLastSession() throws Exception {
+        putUser("tardy", KEY, true, "devices");
+        BareClient reader = admitted(east.port, as("gauge-reader"));
+        assertThat(reader.subscribe("readings")).isTrue();
+        sendAndLeave(as("gauge").username("tardy"), "overtaken");
+        east.awaitLog("A tardy login has begun");
+        BareClient next = admitted(east.port, as("gauge").username("tardy"));
+        Files.createFile(folder.resolve("go"));
+
+        assertThat(reader.receive()).isEqualTo("overtaken");
+        assertThat(connect(east.port, as("other-gauge").username("tardy")).answer())
+                .isEqualTo(5);
+        assertThatThrownBy(() -> coreSession("tardy")).isInstanceOf(ActiveMQException.class);
+        assertStays(next, "gauge", east);
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.security.auth.Subject;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.callback.CallbackHandler;
@@ -44,8 +45,10 @@ public final class Neighbors {
         }
     }
 
-    /** It knows nobody. The user "slow" waits for its answer until there is a file named "answer". */
+    /** It knows nobody. The user "slow" waits for its answer until there is a file named "answer", and the first login of "tardy" for "go". */
     public static final class Login implements LoginModule {
+        private static final AtomicBoolean TARDY = new AtomicBoolean(true);
+
         private CallbackHandler handler;
 
         @Override
@@ -64,6 +67,9 @@ public final class Neighbors {
             if ("slow".equals(name.getName())) {
                 System.out.println("A slow login has begun");
                 Waiting.until(() -> Files.exists(Path.of("answer")), Duration.ofMinutes(2));
+            } else if ("tardy".equals(name.getName()) && TARDY.getAndSet(false)) {
+                System.out.println("A tardy login has begun");
+                Waiting.until(() -> Files.exists(Path.of("go")), Duration.ofMinutes(2));
             }
             throw new FailedLoginException("unknown");
         }

@@ -10,6 +10,7 @@ import org.apache.activemq.artemis.core.config.Configuration;
 import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.ActiveMQServers;
+import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 import org.junit.jupiter.api.Test;
 
 /** Brokers inside this JVM, whose Twinlog is down. */
@@ -35,9 +36,29 @@ class PluginLifeTest {
                 TwinlogPlugin plugin = plugin("colocated");
                 plugins.add(plugin);
                 plugin.registered(broker);
-                asked.add(TwinlogPlugin.storeOf("colocated").orElseThrow());
+                asked.add(TwinlogPlugin.storeOf("colocated", null).orElseThrow());
             }
             assertThat(asked).containsOnly(asked.get(0));
+        } finally {
+            plugins.forEach(plugin -> plugin.unregistered(broker));
+        }
+    }
+
+    @Test
+    void aConnectionIsLoggedInByItsOwnBrokerWhicheverOthersRun() {
+        ActiveMQServer broker =
+                ActiveMQServers.newActiveMQServer(new ConfigurationImpl().setJMXManagementEnabled(false), false);
+        List<TwinlogPlugin> plugins = List.of(plugin("apart"), plugin("apart"));
+        try {
+            plugins.forEach(plugin -> plugin.registered(broker));
+            RemotingConnection connection = LoginsTest.connection();
+            plugins.get(1).afterCreateConnection(connection);
+            Store own = TwinlogPlugin.storeOf("apart", connection).orElseThrow();
+            assertThat(own).isNotSameAs(TwinlogPlugin.storeOf("apart", null).orElseThrow());
+
+            plugins.get(0).unregistered(broker);
+            assertThat(TwinlogPlugin.storeOf("apart", connection)).containsSame(own);
+            assertThat(TwinlogPlugin.storeOf("unrelated", connection)).isEmpty();
         } finally {
             plugins.forEach(plugin -> plugin.unregistered(broker));
         }
@@ -60,10 +81,10 @@ class PluginLifeTest {
         ActiveMQServer broker = ActiveMQServers.newActiveMQServer(configuration, false);
         broker.start();
         try {
-            assertThat(TwinlogPlugin.storeOf(tables)).isPresent();
+            assertThat(TwinlogPlugin.storeOf(tables, null)).isPresent();
         } finally {
             broker.stop();
         }
-        assertThat(TwinlogPlugin.storeOf(tables)).isEmpty();
+        assertThat(TwinlogPlugin.storeOf(tables, null)).isEmpty();
     }
 }

@@ -1,5 +1,8 @@
 package io.twinlog.registry;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+
 /**
  * Hears what becomes of one admitted connection. A registry calls its listeners one at a time, off the client's event
  * thread. They may block, which delays the news for its other connections.
@@ -14,4 +17,12 @@ public interface Listener {
      * written its own and the {@linkplain Registry.Builder#rows declared ones} again. Write any others now.
      */
     default void onRestored() {}
+
+    /**
+     * Asked before this connection takes its ID back from one that {@linkplain Arrival#admitIfFreeAsync found it free}, which may
+     * be the same device. A broker that can be slow to release a closed connection should look at its socket.
+     */
+    default CompletionStage<Boolean> isStillOpen() {
+        return CompletableFuture.completedFuture(true);
+    }
 }

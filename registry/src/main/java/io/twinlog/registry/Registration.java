@@ -319,7 +319,18 @@ public final class Registration {
     /** The later connection may be this one's device, which has given it up. */
     private synchronized void overruleLater() {
         overrules = true;
-        registry.threads.after(OVERRULE_PAUSE_NANOS, () -> registry.repairs.add(this));
+        registry.threads.after(OVERRULE_PAUSE_NANOS, () -> registry.tell(this::overruleIfOpen));
+    }
+
+    private void overruleIfOpen() {
+        var unused = CompletableFuture.completedFuture(listener)
+                .thenCompose(Listener::isStillOpen)
+                .whenComplete((isOpen, error) -> {
+                    if (error != null || !isOpen) {
+                        lose(Loss.DISPLACED);
+                    }
+                    registry.repairs.add(this);
+                });
     }
 
     private synchronized void noteWritable(@Nullable TwinlogException error) {

@@ -194,6 +194,38 @@ class RegistryTest {
         }
     }
 
+    @Test
+    void aConnectionThatClosedInAPauseDisplacesNobodyHoweverLateItsRelease() {
+        try (SimulatedCluster cluster = SimulatedCluster.start(4, 3)) {
+            Registry other = open(cluster, "other", 10);
+            Registry paused = open(cluster, "paused", 1);
+            Task process = cluster.clients().getLast().task();
+            CompletableFuture<Boolean> socketIsOpen = new CompletableFuture<>();
+            Listener slowBroker = new Listener() {
+                @Override
+                public void onLost(Loss why) {}
+
+                @Override
+                public CompletableFuture<Boolean> isStillOpen() {
+                    return socketIsOpen;
+                }
+            };
+            Registration first = cluster.await(paused.arrive().admitIfFreeAsync("device", Arguments.none(), slowBroker))
+                    .registration();
+            process.pause();
+            cluster.runFor(3 * SECOND);
+            Registration second = cluster.await(admitIfFree(other)).registration();
+            process.resume();
+            cluster.runFor(5 * SECOND);
+            socketIsOpen.complete(false);
+            cluster.runFor(5 * SECOND);
+
+            assertThat(List.of(first, second)).filteredOn(Registration::isLive).containsExactly(second);
+            assertThat(cluster.await(other.ownerAsync("device")).map(Owner::connection))
+                    .contains(second.connection());
+        }
+    }
+
     private static CompletableFuture<Admission> admitIfFree(Registry broker) {
         return broker.arrive().admitIfFreeAsync("device", Arguments.none(), _ -> {});
     }

@@ -1,0 +1,8 @@
+# Backlogs behind CONNECTs filled a broker's memory
+
+- **Found by** a review, and then shown with a real broker.
+- **How it showed.** 150 devices each sent 12 MB right after the CONNECT, and had to wait for their IDs. The broker grew from 228 to 1,423 MiB in 1.2 s.
+- **Cause.** `HeldPackets.catchUp` reads on to see whether a client has left, and had a limit only for each connection.
+- **Fix.** A broker's connections share the 32 MiB of `BacklogRoom`. Past that one at a time reads on, up to 64 MiB, and the rest wait. The first 64 KiB of each need no room. The broker grew to 467 MiB in the same time. It still reached 1,224 MiB later, when the packets had been passed on to Artemis.
+- **Test.** `HeldPacketsTest`
+- **Cost.** In such a crowd a client with a backlog waits longer for its CONNACK. One that has left behind more than about 250,000 packets counts as live until they are read.
