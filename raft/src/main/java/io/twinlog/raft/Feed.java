@@ -313,7 +313,7 @@ final class Feed {
         long grace = inFlightBytes > Math.min(tuning.appendBytes(), MUCH_BYTES)
                 ? SILENCES_FOR_ANY_APPEND * tuning.silenceNanos()
                 : 0;
-        return heartbeatsWaited * tuning.heartbeatNanos() <= grace + oldest.bytes * NANOS_PER_BYTE;
+        return heartbeatsWaited * tuning.sentHeartbeatNanos(host) <= grace + oldest.bytes * NANOS_PER_BYTE;
     }
 
     /** A follower that is about to be sent more entries learns of the commit from those. */

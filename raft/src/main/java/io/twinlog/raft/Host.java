@@ -21,6 +21,11 @@ public interface Host {
         return Flow.DIRECT;
     }
 
+    /** A leader's heartbeats come at least this often, whatever its own {@link Tuning}, since others may be less patient. */
+    default long longestHeartbeatNanos() {
+        return Long.MAX_VALUE;
+    }
+
     /** Members with the same answer are close to each other. */
     default String rackOf(Member member) {
         return "";

@@ -41,7 +41,7 @@ final class Leader {
         this.dispatcher = new Dispatcher(self, state, host, tuning, feeds.values());
         log.configuration().members().forEach(this::feed);
         log.configurationAt(log.commitIndex()).members().forEach(this::feed);
-        heartbeatAt = host.nowNanos() + tuning.heartbeatNanos();
+        heartbeatAt = host.nowNanos() + tuning.sentHeartbeatNanos(host);
         firstIndex = append(null, null);
     }
 
@@ -182,9 +182,10 @@ final class Leader {
             commitUnsent |= feed.lacksCommit();
         }
         commitNoticeAt = commitUnsent ? Math.min(commitNoticeAt, now + tuning.commitNoticeNanos()) : NEVER;
-        if (now >= heartbeatAt) {
+        long period = tuning.sentHeartbeatNanos(host);
+        if (now >= heartbeatAt || heartbeatAt > now + 2 * period) {
             // Whole periods of the clock, so that the groups of one node share their wake-ups.
-            heartbeatAt = now - Math.floorMod(now, tuning.heartbeatNanos()) + tuning.heartbeatNanos();
+            heartbeatAt = now - Math.floorMod(now, period) + period;
             feeds.values().forEach(Feed::heartbeat);
         }
         continueHandOver(now);

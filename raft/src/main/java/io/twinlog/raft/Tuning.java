@@ -16,6 +16,11 @@ public record Tuning(
         long commitNoticeNanos,
         int appendBytes,
         int inFlightBytes) {
+    /** Between the heartbeats that this member sends while it leads. */
+    long sentHeartbeatNanos(Host host) {
+        return Math.min(heartbeatNanos, host.longestHeartbeatNanos());
+    }
+
     /** The least time for which a leader waits for a relay. */
     long relayPatienceNanos() {
         return silenceNanos / 100;

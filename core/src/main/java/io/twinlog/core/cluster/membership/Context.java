@@ -49,12 +49,14 @@ public final class Context {
     private boolean reviewWanted = true;
     private long sentBytes;
     private long lowestEpoch;
+    private Pace sendingPace;
 
     public Context(ClusterSettings settings, Ports ports) {
         this.settings = settings;
         this.ports = ports;
         this.racks = new Racks(settings);
         this.pace = new Pace(settings.timing().silence().toNanos());
+        this.sendingPace = pace;
         this.process = new Member(settings.name(), newId());
         this.startedAt = now();
         this.roster = Roster.first(settings.seats());
@@ -63,6 +65,18 @@ public final class Context {
 
     public long now() {
         return ports.clock().nowNanos();
+    }
+
+    /** For what others must hear regularly. Each judges by its own pace, so this is that of the least patient. */
+    public Pace sendingPace() {
+        return sendingPace;
+    }
+
+    public void sendOftenEnoughFor(List<Peer> audience) {
+        sendingPace = new Pace(audience.stream()
+                .filter(peer -> peer.lastBeacon() != null)
+                .mapToLong(peer -> peer.report().silence())
+                .reduce(pace.silence(), Math::min));
     }
 
     /** Random, and never zero: that stands for a voter that nobody is. */

@@ -226,6 +226,11 @@ public final class Group implements Host {
     }
 
     @Override
+    public long longestHeartbeatNanos() {
+        return context.sendingPace().heartbeat();
+    }
+
+    @Override
     public String rackOf(Member member) {
         return context.racks.of(member.seat());
     }

@@ -53,7 +53,8 @@ final class PullStream {
         this.generation = tables.generation();
         this.place = pull.place();
         this.taken = pull.taken();
-        this.giveUpAt = context.now() + (place.cursor() == null ? context.pace.silence() : context.pace.patience());
+        long silence = Math.min(context.pace.silence(), pull.silence());
+        this.giveUpAt = context.now() + (place.cursor() == null ? silence : context.pace.patience());
     }
 
     boolean ended() {

@@ -173,7 +173,8 @@ final class StripeFetch {
                             vainReferrals >= MOST_VAIN_REFERRALS,
                             context.settings.replica()
                                     ? context.roster().epoch().fingerprint()
-                                    : 0));
+                                    : 0,
+                            context.pace.silence()));
         }
         return askAt;
     }

@@ -95,8 +95,9 @@ public final class PeerCodec {
                         .writeVarLong(m.atLeast());
                 writePlace(m.place(), out);
                 out.writeByte(m.highestLevel());
-                if (m.insists() || m.epochPrint() != 0) {
+                if (m.insists() || m.epochPrint() != 0 || ToldSilence.takesRoom(m.silence())) {
                     out.writeBoolean(m.insists()).writeLong(m.epochPrint());
+                    ToldSilence.write(m.silence(), out);
                 }
             }
             case Pulled m -> writePulled(m, parts);
@@ -213,7 +214,8 @@ public final class PeerCodec {
                         readPlace(in, kind == STRIPED_PULL),
                         in.readByte(),
                         in.hasRemaining() && in.readBoolean(),
-                        in.hasRemaining() ? in.readLong() : 0);
+                        in.hasRemaining() ? in.readLong() : 0,
+                        ToldSilence.read(in));
             case PULLED, STRIPED_PULLED -> readPulled(in, kind == STRIPED_PULLED);
             case DECLINED -> new Declined(in.readLong(), in.readBoolean(), Optionals.read(in, PeerCodec::readAddress));
             case NEWS -> new News(Charter.read(in), Roster.read(in), readRacks(in));

@@ -92,6 +92,7 @@ public sealed interface PeerMessage {
      * @param highestLevel the highest feature level that the asker, and every replica below it, can follow
      * @param insists whether the asker is a replica that was sent on to others in vain, and must not be sent on again
      * @param epochPrint the {@link Epoch#fingerprint} of a replica's epoch. Zero from a seat, and from release 0.4
+     * @param silence the asker's setting for a leader's silence, in nanoseconds
      */
     record Pull(
             String fromAddress,
@@ -104,7 +105,8 @@ public sealed interface PeerMessage {
             Place place,
             int highestLevel,
             boolean insists,
-            long epochPrint)
+            long epochPrint,
+            long silence)
             implements PeerMessage {}
 
     /**

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param tableLimitBytes how large the memory tables may grow on this node
  * @param departure this and what follows are sent only when they say something. Release 0.4 ignores them
  * @param diskRefuses whether its disk is full or hung, and has not been found to take writes again
+ * @param silence its setting for a leader's silence, in nanoseconds
  */
 public record Report(
         @Nullable Charter charter,
@@ -29,7 +30,8 @@ public record Report(
         String rack,
         Vouching vouching,
         Departure departure,
-        boolean diskRefuses) {
+        boolean diskRefuses,
+        long silence) {
 
     public byte[] encode() {
         ByteSink out = new ByteSink(2048);
@@ -45,8 +47,9 @@ public record Report(
         diskTestimony.write(out);
         out.writeVarLong(tableLimitBytes).writeString(rack);
         vouching.write(out);
-        if (departure != Departure.NONE || diskRefuses) {
+        if (departure != Departure.NONE || diskRefuses || ToldSilence.takesRoom(silence)) {
             out.writeByte(departure.ordinal()).writeBoolean(diskRefuses);
+            ToldSilence.write(silence, out);
         }
         return out.toByteArray();
     }
@@ -75,6 +78,7 @@ public record Report(
                 in.readString(),
                 Vouching.read(in, standing),
                 in.hasRemaining() ? in.readEnum(Departure.values()) : Departure.NONE,
-                in.hasRemaining() && in.readBoolean());
+                in.hasRemaining() && in.readBoolean(),
+                ToldSilence.read(in));
     }
 }

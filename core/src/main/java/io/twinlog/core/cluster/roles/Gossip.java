@@ -6,6 +6,7 @@ import io.twinlog.core.cluster.disk.Witness;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.DeathWatch;
 import io.twinlog.core.cluster.membership.Lead;
+import io.twinlog.core.cluster.membership.Pace;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.Departure;
@@ -129,14 +130,16 @@ final class Gossip {
                         peers.expected().stream(), peers.heard().stream().filter(this::wantsAnswer))
                 .distinct()
                 .toList();
+        context.sendOftenEnoughFor(audience);
+        Pace pace = context.sendingPace();
         byte[] report = null;
-        long next = now + context.pace.calm();
+        long next = now + pace.calm();
         for (Peer peer : audience) {
             if (peer.takeSignOfWrongAddress()) {
                 context.ports.network().forget(context.addressOf(peer.seat));
             }
             boolean hurry = urgent || !calm(standing) || (peer.heard() && !calm(peer.standing()) && seated(peer));
-            long period = hurry ? context.pace.urgent() : context.pace.calm();
+            long period = hurry ? pace.urgent() : pace.calm();
             if (news || now >= peer.beaconDueAt() || peer.beaconDueAt() > now + period) {
                 if (report == null) {
                     report = ownReport.get().encode();

@@ -339,7 +339,8 @@ final class SeatedNode implements Participant {
                 context.settings.links().rack(),
                 disk.vouching(members.led()),
                 stopGuard.departure(),
-                disk.refuses());
+                disk.refuses(),
+                context.pace.silence());
     }
 
     private Testimony testimony() {

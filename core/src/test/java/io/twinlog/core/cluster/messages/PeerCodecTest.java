@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 
 class PeerCodecTest {
     private static final int LEVEL = FeatureLevel.HIGHEST;
+    private static final long USUAL_SILENCE = 400_000_000;
     private static final List<Seat> SEATS = Seat.parseList("n1=a:1,n2=[::1]:2");
     private static final Member MEMBER = new Member("n1", -7);
     private static final Configuration JOINT = new Configuration(List.of(MEMBER), List.of(new Member("n2", 9)));
@@ -131,7 +132,8 @@ class PeerCodecTest {
                 "east-1",
                 new Vouching(true, true, 11, List.of(POSITION), 12, 13),
                 Departure.CLAIMED,
-                true);
+                true,
+                5_000_000_000L);
     }
 
     private static List<PeerMessage> messages() {
@@ -160,8 +162,20 @@ class PeerCodecTest {
         Stream<PeerMessage> others = Stream.of(
                 new Beacon("a:1", "n1", 1, 2, 3, 4, 5, report().encode(), Lineage.UNKNOWN),
                 new EngineNote("a:1", 1, new byte[] {2}),
-                new Pull("a:1", 1, 2, false, 5, 3, 4, new Place(7, null, new PeerMessage.Stripe(1, 3)), 3, false, 0),
-                new Pull("a:1", 1, 2, true, -1, 3, 4, Place.START_OF_COPY, 2, false, 0),
+                new Pull(
+                        "a:1",
+                        1,
+                        2,
+                        false,
+                        5,
+                        3,
+                        4,
+                        new Place(7, null, new PeerMessage.Stripe(1, 3)),
+                        3,
+                        false,
+                        0,
+                        USUAL_SILENCE),
+                new Pull("a:1", 1, 2, true, -1, 3, 4, Place.START_OF_COPY, 2, false, 0, USUAL_SILENCE),
                 new Pulled(
                         1,
                         new Place(2, null, PeerMessage.Stripe.ALL),

@@ -4,10 +4,12 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.core.cluster.ClusterSettings;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Settings that are legal, but extreme or not the same on every node. */
 class SettingsTest {
@@ -43,24 +45,66 @@ class SettingsTest {
         assertThat(all.leader().epoch()).isOne();
     }
 
+    @ParameterizedTest
+    @CsvSource({"5000, 400", "60000, 400", "400, 50"})
+    void aNodeWithAShorterSilenceThanTheOthersStaysReady(long othersMs, long ownMs) {
+        ToyCluster all = runningWithSilence(othersMs);
+        ToyNode hasty = all.followers().getFirst();
+        restartWithSilence(hasty, ownMs);
+        expectToStayReady(all, all.nodes);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000, 400", "400, 50"})
+    void soDoesAReplica(long othersMs, long ownMs) {
+        ToyCluster all = runningWithSilence(othersMs);
+        ToyNode hasty = all.addReplica("r1");
+        restartWithSilence(hasty, ownMs);
+        expectToStayReady(all, List.of(hasty));
+    }
+
     @Test
-    @KnownBug(journal = "unequal-silence-makes-nodes-unready", failsWith = "a healthy node is not ready")
-    void aNodeWithAShorterSilenceThanTheOthersStaysReady() {
+    void aMajorityWithAShorterSilenceKeepsItsLeader() {
+        ToyCluster all = runningWithSilence(5000);
+        ToyNode leader = all.leader();
+        long term = leader.cluster.status().disk().term();
+        all.quiet = true;
+        for (ToyNode follower : all.followers()) {
+            restartWithSilence(follower, 400);
+            expectToStayReady(all, all.nodes);
+        }
+        assertThat(leader.cluster.status().disk().term()).isEqualTo(term);
+    }
+
+    private static ToyCluster runningWithSilence(long millis) {
         ToyCluster all = new ToyCluster(1, 3);
         for (ToyNode node : all.nodes) {
-            node.settings =
-                    node.settings.with(new ClusterSettings.Timing(Duration.ofSeconds(5), Duration.ofSeconds(1)));
+            setSilence(node, millis);
             node.start();
         }
-        all.awaitReady(all.nodes);
-        ToyNode hasty = all.followers().getFirst();
-        hasty.settings = hasty.settings.with(ClusterSettings.Timing.DEFAULT);
-        hasty.restart();
-        all.awaitReady(all.nodes);
+        all.await(
+                "the founding",
+                () -> all.nodes.stream().allMatch(ToyNode::ready),
+                30 * SECOND + 10 * millis * MILLISECOND);
+        return all;
+    }
+
+    private static void setSilence(ToyNode node, long millis) {
+        node.settings =
+                node.settings.with(new ClusterSettings.Timing(Duration.ofMillis(millis), Duration.ofSeconds(1)));
+    }
+
+    private static void restartWithSilence(ToyNode node, long millis) {
+        setSilence(node, millis);
+        node.restart();
+    }
+
+    private static void expectToStayReady(ToyCluster all, List<ToyNode> nodes) {
+        all.awaitReady(nodes);
         all.quiet = true;
         for (int look = 0; look < 100; look++) {
             all.world.runFor(200 * MILLISECOND);
-            assertThat(hasty.ready()).as("a healthy node is not ready").isTrue();
+            assertThat(nodes).as("a healthy node is not ready").allMatch(ToyNode::ready);
         }
     }
 }
