@@ -92,6 +92,26 @@ class CrowdTest extends ScriptedTest {
         assertThat(slowBeforeLocks).isCompleted();
     }
 
+    @Test
+    void transactionsThatWaitToBeginHaveALimit() {
+        for (int caller = 0; caller < 1 << 20; caller++) {
+            var unused = db.transactAsync(tx -> read(tx, 1));
+        }
+        var last = db.transactAsync(tx -> read(tx, 1));
+        cluster.pass(1);
+        assertThat(last).isNotDone();
+
+        for (int caller = 0; caller < 1000; caller++) {
+            last = db.transactAsync(tx -> read(tx, 1));
+        }
+        cluster.pass(1);
+        assertThat(last).isCompletedExceptionally();
+        assertThat(last.handle((committed, error) -> TwinlogException.unwrap(error))
+                        .join())
+                .isInstanceOf(TwinlogException.Refused.class)
+                .hasMessageContaining("transactions wait in this client");
+    }
+
     /** The time that each refusal takes stands for a process whose processors are saturated. */
     @Test
     @KnownBug(journal = "f7-a-storm-of-transactions-ends-late", failsWith = "the last call's end")

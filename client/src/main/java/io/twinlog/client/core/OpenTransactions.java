@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -26,6 +27,12 @@ public final class OpenTransactions {
 
     /** Callers may retry at once, so refusals could otherwise keep the event thread from the transactions that have begun. */
     private static final int REFUSALS_PER_PASS = 256;
+
+    /** As many as the client holds of the smallest unanswered calls. */
+    private static final int MOST_WAITING = 1 << 20;
+
+    private static final Reply.Failed TOO_MANY =
+            new Reply.Failed(0, 0, ErrorCode.OVERLOADED, MOST_WAITING + " transactions wait in this client, the limit");
 
     /** A transaction that waits for a call ends with that call's error, which says more. So the others get this much longer. */
     private static final long GRACE_NANOS = 100 * Timing.MS;
@@ -57,8 +64,8 @@ public final class OpenTransactions {
     private final Window window = new Window(FIRST_SIZE, PARTS_OF_TIMEOUT);
     private final Deque<Ticket> waiting = new ArrayDeque<>();
 
-    /** The tickets that are too late and have yet to be refused. Only the event thread uses this queue. */
-    private final Queue<Ticket> late = new ArrayDeque<>();
+    /** The tickets that are too late and have yet to be refused. Only the event thread changes this queue. */
+    private final Queue<Ticket> late = new LinkedBlockingQueue<>();
 
     private final Set<Ticket> open = new LinkedHashSet<>();
     private long lookedAt;
@@ -97,6 +104,10 @@ public final class OpenTransactions {
 
     public void enter(Ticket ticket) {
         synchronized (this) {
+            if (waiting.size() + late.size() >= MOST_WAITING) {
+                driver.execute(() -> ticket.refuse(TOO_MANY));
+                return;
+            }
             if (!waiting.isEmpty() || !begins(ticket, 0, ticket.joinedAt)) {
                 if (waiting.isEmpty()) {
                     advanceSoon();
