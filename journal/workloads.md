@@ -94,7 +94,6 @@ set `TWINLOG_JAVA_OPTS='-Xms1g -XX:SoftMaxHeapSize=1g'`.
 | `runs` | With `--find-max`: each run's rate, whether it held, its p99, and the p99 of its worst second |
 | `refusals` | Attempts that failed, whether or not a later one succeeded |
 | `failed`, `wrongAnswers` | Over the whole command, loading and warm-up included |
-| `uncheckedAnswers` | Answers about a device after a call on it had an unknown or erased outcome, in that epoch |
 | `resets`, `leasesLost`, `denied` | New epochs met; leases that ended while their broker and epoch lived; admissions denied |
 
 ## What is checked

@@ -42,8 +42,12 @@ final class DeviceCall extends KeyedCall {
         this.tenancy = tenancy;
     }
 
-    void succeed(Answer given) {
+    void take(Answer given) {
         answer = given;
+    }
+
+    void succeed(Answer given) {
+        take(given);
         succeed();
     }
 

@@ -3,8 +3,10 @@ package io.twinlog.bench.wave;
 import io.twinlog.bench.load.Findings;
 import io.twinlog.bench.load.SerialOrder;
 import io.twinlog.protocol.Outcome;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** Judges every answer about one lane's devices, in version order, against the answers before it. */
 final class Ledger {
@@ -14,10 +16,8 @@ final class Ledger {
     private final Consumer<DeviceCall> afterJudging;
     private final SerialOrder order;
 
-    /** The epoch in which a call on the device may have taken effect unseen. Nothing in it can then be judged. */
-    private final Long2LongHashMap doubtfulEpochs = new Long2LongHashMap(-1);
-
-    private long unjudged;
+    /** By device and epoch, wherever a call may have taken effect unseen. */
+    private final Int2ObjectHashMap<NavigableMap<Long, Possibilities>> doubts = new Int2ObjectHashMap<>();
 
     Ledger(Devices devices, Tenancies tenancies, Findings wrong, Consumer<DeviceCall> afterJudging) {
         this.devices = devices;
@@ -37,7 +37,9 @@ final class Ledger {
 
     void failed(DeviceCall call, Outcome outcome) {
         if (outcome != Outcome.NOT_APPLIED) {
-            doubtfulEpochs.put(call.device, Math.max(call.tenancy.epoch, doubtfulEpochs.get(call.device)));
+            doubts.computeIfAbsent(call.device, _ -> new TreeMap<>())
+                    .computeIfAbsent(call.tenancy.epoch, _ -> new Possibilities())
+                    .mayHaveRun(call);
         }
         order.failed(call);
     }
@@ -46,13 +48,10 @@ final class Ledger {
         return order.isBusy(device);
     }
 
+    /** Whether a call on the device may have taken effect unseen, in this epoch or a later one. */
     boolean isDoubtful(int device, long epoch) {
-        return !doubtfulEpochs.isEmpty() && doubtfulEpochs.get(device) >= epoch;
-    }
-
-    /** Answers that could not be judged, because of an unknown or erased outcome on the same device. */
-    long unjudged() {
-        return unjudged;
+        NavigableMap<Long, Possibilities> byEpoch = doubts.get(device);
+        return byEpoch != null && byEpoch.lastKey() >= epoch;
     }
 
     void judge(DeviceCall call) {
@@ -60,11 +59,12 @@ final class Ledger {
         Answer answer = call.answer();
         Tenancy holder = tenancies.get(devices.tenancy(device));
         long owner = holder.epoch == call.tenancy.epoch ? devices.owner(device) : Devices.NOBODY;
-        if (isDoubtful(device, call.tenancy.epoch)) {
-            unjudged++;
-        } else if (!isExact(call, owner, holder) && !(holder.mayHaveLapsed() && fitsLapse(call, owner))) {
-            wrong.add("%s got %s, but the owner was %d of broker %d, with subscriptions %s"
-                    .formatted(call, answer, owner, holder.broker, Integer.toBinaryString(devices.topics(device))));
+        DeviceState answered = new DeviceState(owner, holder, devices.topics(device));
+        NavigableMap<Long, Possibilities> byEpoch = doubts.get(device);
+        Possibilities possible = byEpoch == null ? null : byEpoch.get(call.tenancy.epoch);
+        if (possible == null ? !answered.explains(call) : !possible.narrowTo(call, answered)) {
+            wrong.add("%s got %s, but %s%s"
+                    .formatted(call, answer, answered, possible == null ? "" : ", and no unanswered call explains it"));
         }
         if (answer.applied()) {
             switch (call.kind) {
@@ -74,31 +74,5 @@ final class Ledger {
             }
         }
         afterJudging.accept(call);
-    }
-
-    /** Whether the user was rightly denied is for {@link Suspensions} to say. */
-    private boolean isExact(DeviceCall call, long owner, Tenancy holder) {
-        Answer answer = call.answer();
-        int topics = owner == Devices.NOBODY ? 0 : devices.topics(call.device);
-        if (!answer.applied()) {
-            return call.kind == DeviceCall.Kind.ADMIT || call.connection != owner;
-        }
-        return switch (call.kind) {
-            case ADMIT ->
-                answer.previous() == owner
-                        && (owner == Devices.NOBODY || answer.previousBroker() == holder.broker)
-                        && (answer.subscriptions() == Integer.bitCount(topics)
-                                || answer.subscriptions() == Answer.NOT_TOLD);
-            case RELEASE -> call.connection == owner && answer.subscriptions() == Integer.bitCount(topics);
-            case SUBSCRIBE -> call.connection == owner && answer.subscriptions() == (topics >> call.topic & 1);
-        };
-    }
-
-    /** The rows of a lease that has ended go one by one, so any of them may be missing. */
-    private static boolean fitsLapse(DeviceCall call, long owner) {
-        Answer answer = call.answer();
-        return call.kind == DeviceCall.Kind.ADMIT
-                ? answer.previous() == owner || answer.previous() == Devices.NOBODY
-                : !answer.applied() || call.connection == owner;
     }
 }

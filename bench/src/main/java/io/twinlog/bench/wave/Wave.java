@@ -151,9 +151,7 @@ public final class Wave implements Workload {
                 "epoch", tenancies.epoch(),
                 "resets", tenancies.resets(),
                 "leasesLost", brokers.leasesLost(),
-                "denied", lanes.stream().mapToLong(DeviceTraffic::denied).sum(),
-                "uncheckedAnswers",
-                        lanes.stream().mapToLong(lane -> lane.ledger.unjudged()).sum());
+                "denied", lanes.stream().mapToLong(DeviceTraffic::denied).sum());
     }
 
     @Override
