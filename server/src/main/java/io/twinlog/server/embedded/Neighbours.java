@@ -60,15 +60,27 @@ final class Neighbours {
     /** The last of a cluster's nodes to be closed also waits for those that linger. */
     void awaitClose() {
         CompletableFuture.anyOf(ended, lingering).join();
-        for (Neighbours node : BY_ADDRESS.values()) {
-            List<String> seats = node.lingering.getNow(List.of());
-            if (seats.contains(address) && countOpen(seats) == 0) {
-                node.ended.join();
+        leftLingering().forEach(node -> node.ended.join());
+    }
+
+    /** So does the last to be killed, unless they go on waiting, as they do for a silent seat that may hold the memory tables. */
+    void awaitEnd(long patienceMillis) {
+        ended.join();
+        for (Neighbours node : leftLingering()) {
+            if (node.verdict.stillWaitsAfter(patienceMillis)) {
+                return;
             }
+            node.ended.join();
         }
     }
 
-    void awaitEnd() {
-        ended.join();
+    /** The nodes of this one's cluster that linger, if none of its nodes is open. */
+    private List<Neighbours> leftLingering() {
+        return BY_ADDRESS.values().stream()
+                .filter(node -> {
+                    List<String> seats = node.lingering.getNow(List.of());
+                    return seats.contains(address) && countOpen(seats) == 0;
+                })
+                .toList();
     }
 }

@@ -35,6 +35,7 @@ public final class TwinlogServer implements AutoCloseable {
     private static final long STATUS_SECONDS = 5;
     private static final long LOOK_MILLIS = 10;
     private static final long LINGER_AFTER_MILLIS = 2000;
+    private static final long LINGERERS_PATIENCE_MILLIS = 5000;
 
     private final ServerSettings settings;
     private final CompletableFuture<Server> started = new CompletableFuture<>();
@@ -238,10 +239,10 @@ public final class TwinlogServer implements AutoCloseable {
         neighbours.awaitClose();
     }
 
-    /** Stops at once, as a crash would, and frees everything. */
+    /** Stops at once, as a crash would, and frees everything. The last open node of a cluster also sees the closed ones out. */
     public void kill() {
         end(false);
-        neighbours.awaitEnd();
+        neighbours.awaitEnd(LINGERERS_PATIENCE_MILLIS);
     }
 
     private void end(boolean planned) {

@@ -243,6 +243,15 @@ class TwinlogServerTest {
         assertThat(nodes).allSatisfy(node -> assertThat(node.ended()).isCompleted());
     }
 
+    @Test
+    void aKillOfTheLastOpenNodeLeavesNoClosedOneRunning() throws Exception {
+        startCluster(3);
+        closeInTime(0);
+        closeInTime(1);
+        nodes.getLast().kill();
+        assertThat(nodes).allSatisfy(node -> assertThat(node.ended()).isCompleted());
+    }
+
     private void closeInTime(int node) {
         assertThat(CompletableFuture.runAsync(nodes.get(node)::close, Thread::startVirtualThread))
                 .as("the close of n" + node)
