@@ -9,6 +9,7 @@ import io.twinlog.core.commit.Latencies;
 import io.twinlog.core.engine.EngineStatus;
 import io.twinlog.core.integrity.IntegrityStatus;
 import io.twinlog.core.node.Node;
+import io.twinlog.server.security.CredentialReader;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -99,16 +100,20 @@ public record NodeStatus(
             .mapToObj(bucket -> 1L << bucket)
             .toList();
 
-    /** Call this only on the node's loop. */
-    public static NodeStatus of(Node node, SecurityStatus security) {
+    /**
+     * Call this only on the node's loop.
+     *
+     * @param credentials null on a node that asks for none
+     */
+    public static NodeStatus of(Node node, SecurityStatus security, @Nullable CredentialReader credentials) {
         ClusterStatus cluster = node.cluster().status();
         EngineStatus engine = node.engine().status();
         LockManager manager = lockManager(node, cluster, engine);
         boolean serving = node.ready() && manager != null;
+        String unread = credentials == null ? "" : credentials.obstacleToReadiness();
         // No new caller can connect to a node whose certificate has expired.
-        boolean ready = serving && !security.hasExpired();
-        String waitingFor =
-                serving ? cluster.waitingFor() : security.explain(node.cluster().whyUnavailable());
+        boolean ready = serving && unread.isEmpty() && !security.hasExpired();
+        String waitingFor = serving ? unread : security.explain(node.cluster().whyUnavailable());
         String restartObstacle = security.restartObstacle(cluster.seats());
         LinkStatus links = cluster.links();
         Runtime jvm = Runtime.getRuntime();

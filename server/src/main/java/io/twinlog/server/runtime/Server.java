@@ -57,6 +57,7 @@ public final class Server implements NodeHandle, AutoCloseable {
     private final SeatPort port;
     private final Authenticator authenticator;
     private final SecurityWatch security;
+    private final @Nullable CredentialReader reader;
     private final Node node;
     private final OwnClients clients;
     private @Nullable HttpServer http;
@@ -112,7 +113,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         own(loop);
         peers.deliverTo(node.peers());
         Credentials credentials = new Credentials(security.rootHashes());
-        CredentialReader reader = settings.rootHashes() == null ? null : follow(credentials, clock);
+        reader = settings.rootHashes() == null ? null : follow(credentials, clock);
         authenticator = reader == null ? Authenticator.OPEN : credentials;
         node.onAdmin(new AdminActions(
                 node, this::statusNow, loop, tableStore instanceof RocksStore tables ? tables : null, reader));
@@ -164,9 +165,9 @@ public final class Server implements NodeHandle, AutoCloseable {
     }
 
     private CredentialReader follow(Credentials credentials, Clock clock) {
-        CredentialReader reader = new CredentialReader(node, clock, credentials, settings.data() == null);
-        workers.repeatOnFirst(() -> loop.execute(reader::refresh), CredentialReader.REFRESH_MILLIS);
-        return reader;
+        CredentialReader made = new CredentialReader(node, clock, credentials, settings.data() == null);
+        workers.repeatOnFirst(() -> loop.execute(made::refresh), CredentialReader.REFRESH_MILLIS);
+        return made;
     }
 
     /** Calls back on the loop once {@link #leave} would not lose the memory tables. Until then the node serves on. */
@@ -209,7 +210,7 @@ public final class Server implements NodeHandle, AutoCloseable {
     }
 
     private NodeStatus statusNow() {
-        return NodeStatus.of(node, security.status());
+        return NodeStatus.of(node, security.status(), reader);
     }
 
     @Override

@@ -46,8 +46,6 @@ public final class CredentialReader {
     /** For this long after a node is back, what it applies may be old. */
     private static final long RETURN_NANOS = TimeUnit.MILLISECONDS.toNanos(GRACE_MILLIS);
 
-    private static final String UNREAD = "the credentials have changed, and this node cannot read them yet";
-
     /**
      * How the node stands at one moment.
      *
@@ -76,6 +74,7 @@ public final class CredentialReader {
     private long refreshedAt;
     private long awayAt;
     private long lateChanges;
+    private boolean joining = true;
 
     public CredentialReader(Node running, Clock clock, Credentials credentials, boolean isReplica) {
         this.running = running;
@@ -97,12 +96,26 @@ public final class CredentialReader {
         long now = clock.nowNanos();
         if (now - refreshedAt > PAUSE_NANOS || now - awayAt < RETURN_NANOS) {
             lateChanges++;
-            credentials.bar(UNREAD);
+            credentials.bar(Credentials.UNREAD);
         }
+    }
+
+    /**
+     * Why a node that has caught up must not yet be called ready, or empty. A later change is no reason, or each could make
+     * every node unready at once. Runs on the loop.
+     */
+    public String obstacleToReadiness() {
+        noteWhetherJoining();
+        return joining ? Credentials.UNREAD : "";
+    }
+
+    private void noteWhetherJoining() {
+        joining = !running.ready() || (joining && credentials.areUnread());
     }
 
     /** Runs on the loop. */
     public void refresh() {
+        noteWhetherJoining();
         long time = clock.nowNanos();
         if (time - refreshedAt > PAUSE_NANOS || !running.cluster().ready()) {
             awayAt = time;
@@ -130,7 +143,7 @@ public final class CredentialReader {
             unreadMillis = Math.min(unreadMillis, GRACE_MILLIS) + REFRESH_MILLIS;
         }
         if (isBarred()) {
-            credentials.bar(now.removed ? "this node has no seat in the cluster" : UNREAD);
+            credentials.bar(now.removed ? "this node has no seat in the cluster" : Credentials.UNREAD);
             safeThrough = now.applied;
             // They must be read again even if nothing changes, for the case that the node gets a seat.
             changeRead = null;

@@ -16,6 +16,8 @@ import java.util.function.Predicate;
  * settings, so it works while the cluster does not.
  */
 public final class Credentials implements Authenticator {
+    static final String UNREAD = "this node has yet to read the cluster's present credentials";
+
     private static final int MOST_WITHHELD = 256;
 
     private final Map<GrantedAccess, Runnable> revocations = new HashMap<>();
@@ -26,7 +28,7 @@ public final class Credentials implements Authenticator {
     private List<Credential> stored = List.of();
     private Map<String, Credential> byHash = Map.of();
     /** Why a good token may be missing, or empty. */
-    private String barred = "this node has not yet read the cluster's credentials";
+    private String barred = UNREAD;
 
     public Credentials(List<String> rootHashes) {
         replaceRoot(rootHashes);
@@ -78,6 +80,10 @@ public final class Credentials implements Authenticator {
     /** Until the next {@link #replace}, every token but root's is sent to another node. */
     synchronized void bar(String reason) {
         replace(List.of(), reason);
+    }
+
+    synchronized boolean areUnread() {
+        return barred.equals(UNREAD);
     }
 
     /** Sends a credential's tokens to other nodes until {@link #onReadThrough} that version. False if too many are waiting so. */

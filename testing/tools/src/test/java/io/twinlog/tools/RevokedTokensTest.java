@@ -15,6 +15,8 @@ import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Version;
+import io.twinlog.server.admin.NodeStatus;
+import io.twinlog.server.admin.SecurityStatus;
 import io.twinlog.server.security.Credential;
 import io.twinlog.server.security.CredentialReader;
 import io.twinlog.server.security.Credentials;
@@ -40,6 +42,7 @@ class RevokedTokensTest {
     private static final String TABLE = Credential.TABLE.name();
 
     private final Map<SimulatedNode, Credentials> credentials = new HashMap<>();
+    private final Map<SimulatedNode, CredentialReader> readers = new HashMap<>();
     private SimulatedCluster cluster;
     private List<SimulatedNode> seats;
     private SimulatedNode replica;
@@ -88,6 +91,22 @@ class RevokedTokensTest {
         assertThat(takes(away, "leaked")).isFalse();
         cluster.await("it takes other tokens again", () -> takes(away, "good"));
         assertThat(takes(away, "leaked")).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"one seat is killed", "the replica is killed", "all are killed", "all lose power"})
+    void nodesTakeGoodTokensFromTheMomentThatTheyAreReadyAgain(String how) {
+        List<SimulatedNode> restarted =
+                how.startsWith("all") ? seats : List.of(how.contains("replica") ? replica : follower());
+        restarted.forEach(how.endsWith("killed") ? SimulatedNode::kill : SimulatedNode::cutPower);
+        restarted.forEach(SimulatedNode::start);
+        restarted.forEach(this::followCredentials);
+
+        boolean refused = cluster.world()
+                .runUntil(
+                        () -> restarted.stream().anyMatch(node -> !takes(node, "good") && saysReady(node)), 8 * SECOND);
+        assertThat(refused).as("a ready node refuses the token").isFalse();
+        assertThat(cluster.nodes()).allMatch(node -> saysReady(node) && takes(node, "good"));
     }
 
     @Test
@@ -183,6 +202,11 @@ class RevokedTokensTest {
         return cluster.await(db.runAsync(steps)).version();
     }
 
+    private boolean saysReady(SimulatedNode node) {
+        return NodeStatus.of(node.node(), new SecurityStatus(null, false, "", Map.of()), readers.get(node))
+                .ready();
+    }
+
     private boolean takes(SimulatedNode node, String token) {
         try {
             Objects.requireNonNull(credentials.get(node)).admit(token, () -> {}).close();
@@ -196,7 +220,9 @@ class RevokedTokensTest {
         SimulatedNode.Life life = node.life();
         Credentials known = new Credentials(List.of());
         credentials.put(node, known);
-        keepRefreshing(life, new CredentialReader(life.node(), life.task(), known, node.isReplica()));
+        CredentialReader reader = new CredentialReader(life.node(), life.task(), known, node.isReplica());
+        readers.put(node, reader);
+        keepRefreshing(life, reader);
     }
 
     private void keepRefreshing(SimulatedNode.Life life, CredentialReader reader) {
