@@ -2,6 +2,7 @@ package io.twinlog.server.storage;
 
 import static io.twinlog.server.storage.DrivenStore.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.bugs.KnownBug;
@@ -129,6 +130,20 @@ class SyncMarkTest {
 
     @Test
     void aTornRowThatHoldsAnotherLogIsNoDamage(@TempDir Path other, @TempDir Path log) throws IOException {
+        tearRowThatHoldsAnotherLog(other, log);
+        Database.open(log, StoreKind.LOG, MEMORY_BYTES).close();
+    }
+
+    @Test
+    @KnownBug(journal = "a-stored-log-passes-for-damage", failsWith = "a bad record that no power cut explains")
+    void norIsItBehindAMarkOfRelease04(@TempDir Path other, @TempDir Path log) throws IOException {
+        tearRowThatHoldsAnotherLog(other, log);
+        makeMarkUnreliable(log, true);
+        assertThatCode(() -> Database.open(log, StoreKind.LOG, MEMORY_BYTES).close())
+                .doesNotThrowAnyException();
+    }
+
+    private static void tearRowThatHoldsAnotherLog(Path other, Path log) throws IOException {
         changeLogBehindItsMark(other, (_, _) -> {});
         byte[] value = Files.readAllBytes(newestFile(other));
         Database.create(log, StoreKind.LOG, MEMORY_BYTES);
@@ -138,7 +153,6 @@ class SyncMarkTest {
         }
         byte[] whole = Files.readAllBytes(newestFile(log));
         Files.write(newestFile(log), Arrays.copyOf(whole, whole.length - 100));
-        Database.open(log, StoreKind.LOG, MEMORY_BYTES).close();
     }
 
     /** The harms are in the key and the length of the last record but one, and in the value of the last. */
