@@ -30,6 +30,8 @@ public final class BackupSource implements AdminHandler {
     public static final String POSITION = PREFIX + "position";
     /** Takes an index that the checkpoint must include, and answers with its size in bytes. */
     public static final String BEGIN = PREFIX + "begin";
+    /** As {@link #BEGIN}, for a caller that takes dropped values out if the node lacks the room. Release 0.4 lacks it. */
+    public static final String BEGIN_AND_REDACT = PREFIX + "begin-and-redact";
     /** Takes a part's number, and answers with the part as a string of base 64, empty past the end. */
     public static final String READ = PREFIX + "read";
 
@@ -48,6 +50,7 @@ public final class BackupSource implements AdminHandler {
     private static final class Backup {
         final ClientConnection owner;
         final long index;
+        final boolean ownerRedacts;
         final Set<Long> unanswered = new LinkedHashSet<>();
         Store.@Nullable Checkpoint checkpoint;
 
@@ -56,7 +59,8 @@ public final class BackupSource implements AdminHandler {
 
         int unreadyLooks;
 
-        Backup(ClientConnection owner, long index) {
+        Backup(ClientConnection owner, long index, boolean ownerRedacts) {
+            this.ownerRedacts = ownerRedacts;
             this.owner = owner;
             this.index = index;
         }
@@ -75,7 +79,12 @@ public final class BackupSource implements AdminHandler {
                 endIfStuck(connection);
                 send(connection, sequence, Long.toString(position()));
             }
-            case BEGIN -> begin(connection, sequence, argument.integer(0, Long.MAX_VALUE));
+            case BEGIN, BEGIN_AND_REDACT ->
+                begin(
+                        connection,
+                        sequence,
+                        argument.integer(0, Long.MAX_VALUE),
+                        admin.action().equals(BEGIN_AND_REDACT));
             case READ -> read(connection, sequence, (int) argument.integer(0, Integer.MAX_VALUE));
             default -> throw ErrorCode.BAD_REQUEST.failure("there is no action " + Failure.quote(admin.action()));
         }
@@ -101,16 +110,16 @@ public final class BackupSource implements AdminHandler {
         }
     }
 
-    private void begin(ClientConnection connection, long sequence, long index) {
+    private void begin(ClientConnection connection, long sequence, long index, boolean redacts) {
         if (backup != null && !backup.owner.equals(connection)) {
             throw ErrorCode.BAD_REQUEST.failure(status.get().node() + " is already serving a backup");
         }
-        if (backup != null && backup.index == index) {
+        if (backup != null && backup.index == index && backup.ownerRedacts == redacts) {
             join(backup, sequence);
             return;
         }
         end("was asked to begin again");
-        Backup begun = new Backup(connection, index);
+        Backup begun = new Backup(connection, index, redacts);
         join(begun, sequence);
         backup = begun;
         endWhenTheStoreFails();
@@ -149,10 +158,10 @@ public final class BackupSource implements AdminHandler {
     }
 
     private void checkpoint(Backup begun) {
-        tables.checkpointForBackup(made -> lend(made, begun), why -> {
+        tables.checkpointForBackup(begun.ownerRedacts, made -> lend(made, begun), why -> {
             onStoreDone(begun);
             if (begun.equals(backup)) {
-                end("has damaged tables: " + why);
+                end(why);
             }
         });
     }

@@ -38,6 +38,7 @@ public final class RocksStore implements Store, AutoCloseable {
     private final StoreFolder folder;
     private final Executor loop;
     private final Listener listener;
+    private final Room room;
     private final DatabaseSlot slot = new DatabaseSlot();
     private final ExecutorService writer;
     private final ExecutorService readers;
@@ -51,8 +52,24 @@ public final class RocksStore implements Store, AutoCloseable {
     private @Nullable Installation installation;
     private @Nullable TallyFile tally;
 
+    /** Tells how much a folder's disk can still take. */
+    public interface Room {
+        long bytesAt(Path folder) throws IOException;
+    }
+
     /** @param loop runs every callback, on the one thread that makes every call */
     public RocksStore(Path data, StoreKind kind, long memoryBytes, Executor loop, Listener listener) {
+        this(
+                data,
+                kind,
+                memoryBytes,
+                loop,
+                listener,
+                path -> Files.getFileStore(path).getUsableSpace());
+    }
+
+    public RocksStore(Path data, StoreKind kind, long memoryBytes, Executor loop, Listener listener, Room room) {
+        this.room = room;
         this.data = data;
         this.kind = kind;
         this.folder = new StoreFolder(data, kind, memoryBytes);
@@ -251,9 +268,10 @@ public final class RocksStore implements Store, AutoCloseable {
     /**
      * A checkpoint that can be opened, and holds no rows of a dropped table.
      *
-     * @param damaged gets the reason, in place of a checkpoint that cannot be opened
+     * @param callerRedacts whether the caller takes dropped values out of a checkpoint that there is no room to do that for
+     * @param refused gets the reason in place of a checkpoint, worded to follow the node's name
      */
-    public void checkpointForBackup(Consumer<Checkpoint> done, Consumer<String> damaged) {
+    public void checkpointForBackup(boolean callerRedacts, Consumer<Checkpoint> done, Consumer<String> refused) {
         Path made = folder.newScratch();
         Completions stretch = completions;
         onWriter(() -> slot.use(database -> {
@@ -265,11 +283,15 @@ public final class RocksStore implements Store, AutoCloseable {
                     Folders.delete(made);
                     return () -> {
                         reportUnread(stretch, damage);
-                        damaged.accept(String.valueOf(damage.getMessage()));
+                        refused.accept("has damaged tables: " + damage.getMessage());
                     };
                 }
-                Path files =
-                        folder.withoutDroppedRows(made, Files.getFileStore(made).getUsableSpace());
+                Path files = folder.withoutDroppedRows(made, room.bytesAt(made));
+                if (!callerRedacts && Folders.exists(files.resolve(BackupFile.UNREDACTED))) {
+                    Folders.delete(files);
+                    return () -> refused.accept("lacks the room to take dropped values out of a backup."
+                            + " Free some, or use the command of this release, which can do that itself");
+                }
                 Checkpoint checkpoint = new FrozenFiles(files, new CheckpointReader(files), stretch);
                 return () -> done.accept(checkpoint);
             });

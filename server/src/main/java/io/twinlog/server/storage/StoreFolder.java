@@ -194,8 +194,7 @@ final class StoreFolder {
     Path withoutDroppedRows(Path checkpoint, long room) throws IOException {
         try (Database copy = openCopy(checkpoint)) {
             if (kind == StoreKind.TABLES && new BackupTables(copy).roomToRedact() > room) {
-                LOG.warn(
-                        "This disk lacks the room to take dropped values out of a backup, so that is left to the command");
+                LOG.warn("This disk lacks the room to take dropped values out of a backup, so the command must");
                 Files.createFile(checkpoint.resolve(BackupFile.UNREDACTED));
                 return checkpoint;
             }

@@ -6,6 +6,8 @@ import io.twinlog.core.callers.Binding;
 import io.twinlog.core.callers.ClientConnection;
 import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.cluster.LinkStatus;
+import io.twinlog.core.port.StoreKeys;
+import io.twinlog.core.port.WriteBatch;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
 import io.twinlog.server.storage.RocksStore;
@@ -86,6 +88,23 @@ class BackupSourceTest implements ClientConnection {
             source.handle(this, brokenOff + 1, new Command.Admin(BackupSource.BEGIN, "10"));
             assertThat(nextReply()).isInstanceOf(Reply.Done.class);
             assertThat(storeSteps).isLessThan(brokenOff);
+        }
+    }
+
+    @Test
+    void aNodeWithoutRoomLeavesDroppedValuesOnlyToACallerThatTakesThemOut(@TempDir Path data)
+            throws IOException, InterruptedException {
+        try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {}, _ -> 0)) {
+            tables.write(new WriteBatch().put(new byte[] {StoreKeys.ROWS}, new byte[1]), true, () -> {});
+            BackupSource source = new BackupSource(tables, this::status);
+            source.handle(this, 1, new Command.Admin(BackupSource.BEGIN, "10"));
+            assertThat(nextReply())
+                    .isInstanceOfSatisfying(
+                            Reply.Failed.class,
+                            refusal -> assertThat(refusal.message()).contains("n1 lacks the room"));
+
+            source.handle(this, 2, new Command.Admin(BackupSource.BEGIN_AND_REDACT, "10"));
+            assertThat(nextReply()).isInstanceOf(Reply.Done.class);
         }
     }
 

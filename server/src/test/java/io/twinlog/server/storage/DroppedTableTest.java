@@ -66,8 +66,8 @@ class DroppedTableTest {
                 var _ = tables.<Store.Snapshot>await(tables.store::snapshot);
             }
             drop(tables, false);
-            List<byte[]> parts =
-                    tables.partsOf(tables.await(done -> tables.store.checkpointForBackup(done, Assertions::fail)));
+            List<byte[]> parts = tables.partsOf(
+                    tables.await(done -> tables.store.checkpointForBackup(true, done, Assertions::fail)));
             assertThat(parts.stream().mapToInt(part -> part.length).sum()).isLessThan(ROW_BYTES);
             assertThat(tables.get("z-kept")).contains("2");
 
