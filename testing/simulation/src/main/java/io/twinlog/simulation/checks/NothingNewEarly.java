@@ -43,6 +43,9 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
     private static final String ENGINE_KEYS = "hstboc";
     private static final byte[] ENTRIES_START = {1};
     private static final byte[] ENTRIES_END = {2};
+    private static final byte[] BALLOT = {0, 'b'};
+
+    private static final long FIRST_TERM_OF_ANY_ERA = 1_000_000_000_000L;
 
     private final SimulatedCluster cluster;
     private final Map<Life, Long> checkedUpTo = new HashMap<>();
@@ -67,7 +70,7 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
             for (Seat seat : node.seats()) {
                 SimulatedNode machine = cluster.node(seat.name());
                 // An era raises the level without the seats that it leaves behind.
-                boolean leftBehind = !machine.running() && cluster.wasDeclaredLost(machine);
+                boolean leftBehind = !machine.running() && cluster.wasDeclaredLost(machine) && isInAnEra(life);
                 expect(leftBehind || highestLevel(machine) >= level, "the level rose past " + seat.name());
             }
         }
@@ -90,6 +93,11 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
     public void died(Life life) {
         checkedUpTo.remove(life);
         lastCheckedOnDisk.remove(life);
+    }
+
+    private static boolean isInAnEra(Life life) {
+        byte[] ballot = life.machine().logDisk().rows().get(BALLOT);
+        return ballot != null && new ByteSource(ballot).readVarLong() >= FIRST_TERM_OF_ANY_ERA;
     }
 
     private static int highestLevel(SimulatedNode machine) {

@@ -110,7 +110,17 @@ final class Model {
         indexed = unique = ready = hadDuplicates = wereFullInBuild = false;
     }
 
-    void sawIndex(Index.@Nullable State state) {
+    void sawIndex(@Nullable Index index) {
+        if (index != null && index.state() == Index.State.FAILED && !hadDuplicates) {
+            expect(
+                    index.problem().contains("the memory tables are at their limit"),
+                    true,
+                    "whether a build without duplicates failed for lack of room: " + index.problem());
+        }
+        sawState(index == null ? null : index.state());
+    }
+
+    void sawState(Index.@Nullable State state) {
         expect(state != null, indexed, "whether the index exists");
         expect(ready && state != Index.State.READY, false, "whether a ready index went back");
         if (state == Index.State.FAILED) {
