@@ -108,7 +108,8 @@ final class TimeKeeper {
         }
         OptionalLong witnessed = witnessedTime();
         if (witnessed.isEmpty()) {
-            LOG.info("No seat's machine stayed up while the cluster was down, so disk rows expire late by that time");
+            LOG.info(
+                    "No seat that has answered can tell how long the cluster was down, so disk rows expire late by that time");
         }
         return Math.max(stored.millis(), witnessed.orElse(stored.millis()));
     }

@@ -5,8 +5,10 @@ import static io.twinlog.simulation.Scripts.MEMORY;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
 import static io.twinlog.simulation.Scripts.count;
 import static io.twinlog.simulation.Scripts.increment;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.bugs.KnownBug;
@@ -163,6 +165,42 @@ class RestoredFoldersTest {
         replica.kill();
         replica.start();
         cluster.awaitReady(cluster.nodes());
+    }
+
+    @Test
+    void aReplicaDoesNotStopForTwoReportsThatAreFarApart() {
+        start(1, 3);
+        SimulatedNode replica = cluster.addReplica();
+        replica.start();
+        List<Runnable> snapshots = all.stream().map(OldCopies::take).toList();
+        all.forEach(SimulatedNode::kill);
+        all.forEach(SimulatedNode::start);
+        cluster.awaitReady(cluster.nodes());
+        all.forEach(SimulatedNode::cutPower);
+        snapshots.forEach(Runnable::run);
+        all.forEach(SimulatedNode::start);
+        cluster.awaitReady(all);
+        cluster.runFor(2 * SECOND);
+        cluster.isolate(List.of(replica));
+        cluster.runFor(10 * SECOND);
+        cluster.heal();
+
+        assertThatCode(() -> cluster.runFor(3 * SECOND)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> cluster.runFor(15 * SECOND)).hasMessageContaining("Start this replica again");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 300, 2000})
+    void aSeatCanBeDeclaredLostAsSoonAsTheOthersHaveRebootedAndTheAnswerSaysWhatIsLeftToDo(int millis) {
+        start(1, 3);
+        all.forEach(SimulatedNode::cutPower);
+        all.subList(0, 2).forEach(SimulatedNode::start);
+        cluster.runFor(millis * MILLISECOND);
+
+        assertThat(cluster.await(cluster.declareLost(all.getFirst(), all.subList(2, 3))))
+                .satisfies(
+                        result -> assertThat(result.done()).as(result.message()).isTrue())
+                .satisfies(result -> assertThat(result.message()).contains("twinlog credentials confirm"));
     }
 
     @Test

@@ -27,6 +27,7 @@ import io.twinlog.core.cluster.messages.PeerMessage.Order;
 import io.twinlog.core.cluster.messages.PeerMessage.Pull;
 import io.twinlog.core.cluster.messages.Report;
 import io.twinlog.core.cluster.messages.UnreadableEntryException;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.LifelineEnd;
 import io.twinlog.core.port.NodeLog;
@@ -195,24 +196,35 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     /** Takes the operator's word that silent seats have lost their memory. If that loses the majority, the epoch ends. */
     public void declareLost(List<String> seats, Consumer<OrderResult> done) {
-        order(
-                new DeclareLost(context.newId(), context.roster().epoch().number(), seats),
-                DECLARE_LOST_LIMIT,
-                result -> {
-                    if (!result.done() && !context.roster().hasMajority(seat -> !seats.contains(seat))) {
-                        done.accept(
-                                new OrderResult(
-                                        false,
-                                        "the other seats are no majority, so they cannot go on. Bring seats back, or see: twinlog recover"));
-                        return;
-                    }
-                    String wait = result.done() ? "" : participant.waitingFor();
-                    done.accept(
-                            wait.isEmpty()
-                                    ? result
-                                    : new OrderResult(
-                                            false, result.underWay(), result.message() + ". Status: " + wait));
-                });
+        long epoch = context.roster().epoch().number();
+        order(new DeclareLost(context.newId(), epoch, seats), DECLARE_LOST_LIMIT, result -> {
+            if (result.done() && hasBegunEraSince(epoch)) {
+                done.accept(
+                        new OrderResult(
+                                true,
+                                result.message()
+                                        + ". If the cluster has credentials, only the root token works until you run 'twinlog credentials confirm'"));
+                return;
+            }
+            if (!result.done() && !context.roster().hasMajority(seat -> !seats.contains(seat))) {
+                done.accept(
+                        new OrderResult(
+                                false,
+                                "the other seats are no majority, so they cannot go on. Bring seats back, or see: twinlog recover"));
+                return;
+            }
+            String wait = result.done() ? "" : participant.waitingFor();
+            done.accept(
+                    wait.isEmpty()
+                            ? result
+                            : new OrderResult(false, result.underWay(), result.message() + ". Status: " + wait));
+        });
+    }
+
+    private boolean hasBegunEraSince(long epoch) {
+        return context.roster().epoch().number() > epoch
+                && context.roster().epoch().cause().equals(Steward.CAUSE_OF_AN_ERA)
+                && featureLevel() >= FeatureLevel.RELEASE_0_5;
     }
 
     /** Tells a seat that was removed from a name that is mistyped, as far as this node remembers. */
@@ -476,13 +488,15 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     }
 
     private void order(Order order, Duration timeLimit, Consumer<OrderResult> done) {
-        if (participant instanceof SeatedNode node
-                && order instanceof DeclareLost lost
-                && lost.seats().stream().anyMatch(new DiskWaits(context, node)::waitsFor)) {
-            node.orders.add(order, true, timeLimit, done);
+        if (participant instanceof SeatedNode node && order instanceof DeclareLost lost) {
+            node.orders.add(
+                    order,
+                    () -> lost.seats().stream().anyMatch(new DiskWaits(context, node)::waitsFor),
+                    timeLimit,
+                    done);
         } else if (participant instanceof SeatedNode node
                 && context.roster().epoch().number() != 0) {
-            node.orders.add(order, false, timeLimit, done);
+            node.orders.add(order, () -> false, timeLimit, done);
         } else {
             done.accept(new OrderResult(false, "give this order to a node that has a seat in a running cluster"));
         }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** The operator's orders that this node has taken. Each is repeated until it is finished or its time is up. */
@@ -21,13 +22,16 @@ final class Orders {
         /** Whether it is a declaration that disks are waiting for. Such a one is finished when the cluster serves. */
         boolean endsDiskWait;
 
-        final long giveUpAt;
+        final BooleanSupplier disksWait;
+        final Duration timeLimit;
+        long giveUpAt;
         final Consumer<OrderResult> done;
         String obstacle = "the disk log has no leader";
 
-        Pending(Order order, long giveUpAt, Consumer<OrderResult> done) {
+        Pending(Order order, BooleanSupplier disksWait, Duration timeLimit, Consumer<OrderResult> done) {
             this.order = order;
-            this.giveUpAt = giveUpAt;
+            this.disksWait = disksWait;
+            this.timeLimit = timeLimit;
             this.done = done;
         }
     }
@@ -40,16 +44,25 @@ final class Orders {
         this.context = context;
     }
 
-    void add(Order order, boolean endsDiskWait, Duration timeLimit, Consumer<OrderResult> done) {
+    /** @param disksWait whether disks wait for a seat that the order declares lost. After a start they take a while to */
+    void add(Order order, BooleanSupplier disksWait, Duration timeLimit, Consumer<OrderResult> done) {
         if (pending.size() >= MAX_ORDERS) {
             done.accept(new OrderResult(false, "this node is already carrying out " + MAX_ORDERS + " orders"));
             return;
         }
-        Pending added = new Pending(order, context.now() + timeLimit.toNanos(), done);
-        added.endsDiskWait = endsDiskWait;
+        Pending added = new Pending(order, disksWait, timeLimit, done);
+        added.giveUpAt = context.now() + timeLimit.toNanos();
+        noteDiskWait(added);
         pending.put(order.id(), added);
         repeatAt = 0;
         context.requestReview();
+    }
+
+    private void noteDiskWait(Pending next) {
+        if (!next.endsDiskWait && next.disksWait.getAsBoolean()) {
+            next.endsDiskWait = true;
+            next.giveUpAt = context.now() + next.timeLimit.toNanos();
+        }
     }
 
     /** The seats that disks should no longer wait for. With no leader to carry that out, it spreads by gossip. */
@@ -96,11 +109,16 @@ final class Orders {
         if (context.now() >= repeatAt) {
             repeatAt = context.now() + context.pace.heartbeat();
             for (Pending next : List.copyOf(pending.values())) {
+                noteDiskWait(next);
                 if (context.now() < next.giveUpAt) {
                     if (next.endsDiskWait && next.order instanceof DeclareLost lost) {
                         // When the order was given, this node may have known only an epoch from long before.
                         next.order = new DeclareLost(
                                 lost.id(), context.roster().epoch().number(), lost.seats());
+                    } else if (next.order instanceof DeclareLost lost && lost.epoch() == 0) {
+                        // The leader would take any epoch for the reset that the order asks for.
+                        next.obstacle = "this node knew of no running cluster when it got the order";
+                        continue;
                     }
                     toLeader.accept(next.order);
                 } else {

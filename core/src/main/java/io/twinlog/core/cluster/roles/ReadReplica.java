@@ -36,8 +36,10 @@ final class ReadReplica implements Participant {
     /** Seats that were chosen since anything last came. */
     private int vainChoices;
 
-    /** When it was first told of a cluster that lacks its epoch, since anything last came. */
+    /** Since when it has been told again and again of a cluster that lacks its epoch, and of nothing else. */
     private long contradictedAt = Long.MAX_VALUE;
+
+    private long lastContradictedAt = Peer.NEVER;
 
     ReadReplica(Context context, EpochTables tables) {
         this.context = context;
@@ -169,10 +171,13 @@ final class ReadReplica implements Participant {
 
     /** One report may be late, or from a node that is about to be deposed. The tables and their watches cannot go back. */
     private void onContradiction(Epoch told) {
-        contradictedAt = Math.min(contradictedAt, context.now());
+        long patience = 2 * context.pace.patience();
+        contradictedAt =
+                context.now() - lastContradictedAt > patience ? context.now() : Math.min(contradictedAt, context.now());
+        lastContradictedAt = context.now();
         caughtUp = false;
         fetch.changeSource();
-        if (context.now() - contradictedAt > 2 * context.pace.patience()) {
+        if (context.now() - contradictedAt > patience) {
             throw new ForeignFolderException(
                     "this replica holds an epoch " + tables.epoch()
                             + " that has forked from the cluster's history, which is in an epoch " + told.number()

@@ -33,6 +33,8 @@ import org.slf4j.Logger;
 
 /** The disk leader's changes to the roster: it starts epochs, and carries out the operator's orders. */
 final class Steward {
+    static final String CAUSE_OF_AN_ERA = "the disks went on from what may be old copies";
+
     private static final Logger LOG = NodeLog.of(Steward.class);
 
     private final Context context;
@@ -272,7 +274,7 @@ final class Steward {
     /** The memory tables and the roster that gossip has spread may be ahead of every disk, so the era replaces both. */
     private void beginEra(DiskMember disk) {
         long first = Era.firstNumber(disk.group.raft.term());
-        Roster next = afterReset(disk.tables.header().roster(), first, "the disks went on from what may be old copies");
+        Roster next = afterReset(disk.tables.header().roster(), first, CAUSE_OF_AN_ERA);
         if (next != null && context.levels.current() >= FeatureLevel.RELEASE_0_5) {
             long revision =
                     Math.max(first, Math.max(next.revision(), context.roster().revision() + 1));
