@@ -71,10 +71,11 @@ final class DiskCommits implements DiskLog {
     DiskCommits(EngineContext context, long registration, Sequencer sequencer, LockTable locks, Room room) {
         this.room = room;
         context.disk().outcomes().keySet().forEach(this::noteSequence);
-        this.outcomeRoom = new OutcomeRoom(context.settings().pendingBytes());
-        context.disk()
-                .outcomes()
-                .forEach((call, outcome) -> outcomeRoom.take(call.clientId(), outcome.result().length));
+        this.outcomeRoom = new OutcomeRoom(context.clock(), context.settings().pendingBytes());
+        context.disk().outcomes().forEach((call, outcome) -> {
+            outcomeRoom.take(call.clientId(), outcome.result().length);
+            outcomeRoom.onPublished(call.clientId(), outcome.result().length);
+        });
         this.context = context;
         this.registration = registration;
         this.sequencer = sequencer;
@@ -99,14 +100,21 @@ final class DiskCommits implements DiskLog {
     }
 
     @Override
-    public void checkRoom(long clientId, int resultBytes) {
+    public void checkDisks() {
         String why = trouble;
         if (!why.isEmpty()) {
             throw ErrorCode.OVERLOADED.failure("nothing can commit on disk, because " + why);
-        } else if (!outcomeRoom.admits(clientId, resultBytes)) {
-            throw ErrorCode.OVERLOADED.failure(
-                    "too many results of disk commits wait for their clients to confirm them");
         }
+    }
+
+    @Override
+    public boolean checkRoom(long clientId, int resultBytes) {
+        if (outcomeRoom.admits(clientId, resultBytes)) {
+            return true;
+        } else if (outcomeRoom.willAdmit(clientId, resultBytes)) {
+            return false;
+        }
+        throw ErrorCode.OVERLOADED.failure("too many results of disk commits wait for their clients to confirm them");
     }
 
     @Override
@@ -183,6 +191,7 @@ final class DiskCommits implements DiskLog {
                 room.reserve(-pending.growthBytes);
                 pending.pass.leave();
                 byte[] result = commit.result();
+                outcomeRoom.onPublished(pending.call.clientId(), result.length);
                 sequencer.afterCommit(() -> answer(pending, position, result));
             }
             sequencer.proposeIfLarge();

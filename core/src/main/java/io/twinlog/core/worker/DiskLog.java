@@ -26,8 +26,14 @@ public interface DiskLog {
             Line.Pass pass,
             Consumer<Reply> caller) {}
 
-    /** From any thread. Throws a {@link io.twinlog.protocol.Failure} unless a commit with such a result can be taken now. */
-    void checkRoom(long clientId, int resultBytes);
+    /** From any thread. Throws a {@link io.twinlog.protocol.Failure} while too few disks work. */
+    void checkDisks();
+
+    /**
+     * From any thread. Returns true if a commit with such a result can be taken now, and false if it should wait for
+     * earlier ones. Throws a {@link io.twinlog.protocol.Failure} if waiting is unlikely to help.
+     */
+    boolean checkRoom(long clientId, int resultBytes);
 
     /** From any thread, for a commit that will be submitted. */
     void takeRoom(long clientId, int resultBytes);

@@ -76,7 +76,14 @@ final class LockingRuns {
     }
 
     private boolean hasRoomOnDisk(Call call, LockingWorkspace run, int resultBytes) {
-        manager.diskLog().checkRoom(clientIdOf(call), resultBytes);
+        DiskLog log = manager.diskLog();
+        long clientId = clientIdOf(call);
+        log.checkDisks();
+        if (!log.checkRoom(clientId, resultBytes)) {
+            run.discard();
+            worker.parked.awaitRoomForResult(call, resultBytes, () -> log.checkRoom(clientId, resultBytes));
+            return false;
+        }
         long weight = place.budget.diskLog().capacity() / MOST_DISK_COMMITS + run.commitBytes() + resultBytes;
         boolean room = worker.parked.mayCommitOnDisk(call, weight);
         if (!room) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,12 @@ final class ParkedCalls {
     private static final long EXPIRY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final String SPARE_NODE =
             "a node to spare, since it is heavy and the last lock manager ended under it";
+
+    /** A review wakes disk commits with this much in results. More would run again only to find the room taken. */
+    private static final long WOKEN_RESULT_BYTES = 8 << 20;
+
+    /** A disk commit that finds room in this last part of its time is refused, since its answer might come too late. */
+    private static final int LAST_PART = 8;
 
     private static final Failure NO_ROOM = ErrorCode.OVERLOADED.failure("too many calls are waiting on this node");
     private static final Failure DISK_BUSY = ErrorCode.OVERLOADED.failure("too many reads are waiting for the disk");
@@ -45,6 +52,10 @@ final class ParkedCalls {
 
         /** The size of the answer that it had no room for, if that is why it waits. */
         int answerBytes;
+
+        /** For a disk commit, says whether that room has come. It throws a {@link Failure} if it will not. */
+        @Nullable
+        BooleanSupplier hasRoomForResult;
 
         Ticket(Call call, String waitsFor) {
             this.call = call;
@@ -110,6 +121,7 @@ final class ParkedCalls {
 
     private @Nullable MemoryState unaskedIn;
     private long nextExpiryNanos;
+    private long wokenResultBytes;
 
     ParkedCalls(Worker worker) {
         this.worker = worker;
@@ -161,6 +173,15 @@ final class ParkedCalls {
     void awaitSpareNode(Call call) {
         call.dropOneShotLocks();
         var _ = park(new Ticket(call, SPARE_NODE), false);
+    }
+
+    /** For a disk commit whose result has no room until earlier commits have ended. */
+    void awaitRoomForResult(Call call, int bytes, BooleanSupplier hasRoom) {
+        call.dropOneShotLocks();
+        Ticket ticket = new Ticket(call, "the disk log");
+        ticket.answerBytes = bytes;
+        ticket.hasRoomForResult = hasRoom;
+        var _ = park(ticket, true);
     }
 
     void awaitRows(Call call, List<Wanted> missed) {
@@ -259,10 +280,11 @@ final class ParkedCalls {
     }
 
     private void wake(Ticket ticket) {
-        Failure refusal = ticket.pass == null || !ticket.pass.isOut()
-                ? null
-                : ErrorCode.OVERLOADED.failure("the request would wait for " + ticket.waitsFor + " past its deadline");
-        end(ticket, refusal);
+        end(ticket, ticket.pass == null || !ticket.pass.isOut() ? null : tooLate(ticket));
+    }
+
+    private static Failure tooLate(Ticket ticket) {
+        return ErrorCode.OVERLOADED.failure("the request would wait for " + ticket.waitsFor + " past its deadline");
     }
 
     /** The call is refused, or else runs again. It then keeps only the passes that have been admitted. */
@@ -301,6 +323,7 @@ final class ParkedCalls {
         }
         if (hasDeadlines() && nowNanos >= nextExpiryNanos) {
             nextExpiryNanos = nowNanos + EXPIRY_PERIOD_NANOS;
+            wokenResultBytes = 0;
             List.copyOf(parked.values()).forEach(ticket -> review(ticket, nowNanos));
             worker.transactions.expire(nowNanos);
             blocked.values().forEach(Blocked::dropVoidTickets);
@@ -312,9 +335,29 @@ final class ParkedCalls {
         if (nowNanos >= call.deadlineNanos || call.isOrphan()) {
             String why = "the request's time ran out while it waited for " + ticket.waitsFor;
             end(ticket, call.binding == null ? LATE_READ : ErrorCode.TIMED_OUT.failure(why));
+        } else if (ticket.hasRoomForResult != null) {
+            reviewRoomForResult(ticket, ticket.hasRoomForResult, nowNanos);
         } else if (ticket.answerBytes > 0 && call.session.answers.hasShareFor(ticket.answerBytes)) {
             wake(ticket);
         } else if (ticket.waitsFor.equals(SPARE_NODE) && !place.suspects(call)) {
+            wake(ticket);
+        }
+    }
+
+    private void reviewRoomForResult(Ticket ticket, BooleanSupplier hasRoom, long nowNanos) {
+        try {
+            if (wokenResultBytes >= WOKEN_RESULT_BYTES || !hasRoom.getAsBoolean()) {
+                return;
+            }
+        } catch (Failure refusal) {
+            end(ticket, refusal);
+            return;
+        }
+        Call call = ticket.call;
+        if (call.deadlineNanos - nowNanos < TimeUnit.MILLISECONDS.toNanos(call.encoded.timeoutMs()) / LAST_PART) {
+            end(ticket, tooLate(ticket));
+        } else {
+            wokenResultBytes += ticket.answerBytes;
             wake(ticket);
         }
     }

@@ -6,7 +6,6 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Result;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
@@ -100,7 +99,6 @@ class HungDiskTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "large-results-on-their-way-are-refused", failsWith = "wait for their clients to confirm them")
     void largeResultsOfHungCommitsCountTowardsTheBacklog() {
         run(steps -> steps.put(MEMORY, id("large").and("data", new byte[1 << 20])));
         many(
@@ -124,6 +122,23 @@ class HungDiskTest extends EngineScenario {
                 .hasSizeBetween(1, 16);
         assertThat(commits.getFirst()).isNotDone();
         assertFails(commits.getLast(), ErrorCode.TIMED_OUT, "disk log");
+    }
+
+    @Test
+    void commitsThatWaitedForRoomForTheirResultsGoOnWithTheDisk() {
+        run(steps -> steps.put(MEMORY, id("large").and("data", new byte[1 << 20])));
+        List<Twinlog> clients = many(3, _ -> connectWithoutRetries());
+        hangFlushes(2 * SECOND);
+
+        await(allOf(many(45, number -> {
+            cluster.runFor(5 * MILLISECOND);
+            return clients.get(number / 15).runAsync(steps(steps -> {
+                steps.get(MEMORY, id("large"));
+                steps.put(DISK, row(numbered(number), 1));
+            }));
+        })));
+
+        assertThat(many(45, number -> count(DISK, numbered(number)))).containsOnly(1L);
     }
 
     @Test
