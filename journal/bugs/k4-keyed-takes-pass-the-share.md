@@ -10,4 +10,4 @@
 
 **Test.** `MemoryLimitTest.keyedDeletesThatReturnTheirRowsKeepToTheShareToo`.
 
-**Cost.** A keyed delete is refused while the records fill their share and the tables are not full. One with no key works.
+**Cost.** While the records fill their share, that of a keyed delete [goes to disk](k4-keyed-deletes-of-small-rows.md).

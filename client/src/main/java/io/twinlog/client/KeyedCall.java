@@ -8,6 +8,7 @@ import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.Wire;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -97,7 +98,29 @@ public final class KeyedCall {
         CompletableFuture<Result> start() {
             return record.runKeeping(asking.onItsTerms(), program, arguments, table)
                     .thenCompose(result -> noteVersion(asking, record, table, result))
-                    .exceptionallyCompose(this::explain);
+                    .exceptionallyCompose(thrown -> maySpill(thrown) ? spill(thrown) : explain(thrown));
+        }
+
+        /** Nodes of release 0.4 would take a spilled record for another request's. */
+        private boolean maySpill(Throwable thrown) {
+            return is(thrown, ErrorCode.MEMORY_FULL)
+                    && isFirst
+                    && table.equals(RequestRecord.IN_MEMORY)
+                    && calls.client().catalog.protocolVersion() >= Wire.PAST_TABLES_VERSION
+                    && KeyedRequests.onlyDeletes(program.program());
+        }
+
+        /**
+         * The nodes write the version into a record on disk, and this one is void after a reset, so it needs no note. If it
+         * is refused, something has changed since this try, and the next finds out what.
+         */
+        private CompletableFuture<Result> spill(Throwable noRoom) {
+            long epoch = ((TwinlogException) TwinlogException.unwrap(noRoom)).epoch();
+            return record.runSpilling(asking.onItsTerms(), program, arguments, epoch)
+                    .exceptionallyCompose(thrown -> TwinlogException.unwrap(thrown) instanceof TwinlogException error
+                                    && Asking.isRefusedForGood(error)
+                            ? again(table)
+                            : CompletableFuture.failedFuture(thrown));
         }
 
         /** Whatever is wrong with it now may come of its having run before, or of a later change. So no error is believed unchecked. */
@@ -179,7 +202,7 @@ public final class KeyedCall {
 
     private CompletableFuture<Result> replay(Asking asking, Row row) {
         String table = row.table().name();
-        if (!row.isNull("answer")) {
+        if (!row.isNull("answer") || RequestRecord.isSpilled(row)) {
             return CompletableFuture.completedFuture(record.keptResult(row, null));
         } else if (table.equals(RequestRecord.ON_DISK)) {
             return noteVersion(asking, record.at(row), table, record.keptResult(row, null));

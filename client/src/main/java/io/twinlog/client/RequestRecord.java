@@ -21,6 +21,7 @@ import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import io.twinlog.protocol.wire.ProgramEncoder;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
@@ -35,12 +36,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The row that remembers one keyed request, in one of the tables of {@link KeyedRequests}. Its {@code answer} is a transaction's
- * version, the text of other work, or an {@code error}'s message. Until that is known it is null.
+ * version, the text of other work, or an {@code error}'s message. Until that is known it is null. The {@code digest}
+ * of a spilled one is followed by its epoch.
  */
 final class RequestRecord {
     static final String IN_MEMORY = KeyedRequests.IN_MEMORY.name();
     static final String ON_DISK = KeyedRequests.ON_DISK.name();
 
+    private static final int DIGEST_BYTES = 32;
     private static final String EXISTS = "the request's key has been used";
     private static final List<ErrorCode> QUOTING =
             List.of(ErrorCode.ROW_EXISTS, ErrorCode.CONDITION_FAILED, ErrorCode.UNIQUE_VIOLATION, ErrorCode.ABORTED);
@@ -124,7 +127,7 @@ final class RequestRecord {
             List<Expression> keys = IntStream.rangeClosed(1, spellings.size())
                     .mapToObj(spelling -> Terms.arg(count + spelling))
                     .toList();
-            Steps steps = keeping(program.program(), table, keys, Terms.arg(count));
+            Steps steps = keeping(program.program(), table, keys, Terms.arg(count), false);
             program.keeping = new Keeping(table, count, keys.size(), steps.prepare());
         }
         Keeping ready = program.keeping;
@@ -136,9 +139,32 @@ final class RequestRecord {
             spellings.forEach(all::add);
             return through.runAsync(ready.program.assumingAs(program), all);
         }
+        return through.runAsync(keepingOnce(program, table, digest), arguments);
+    }
+
+    /** The same for a record that has no room in memory. */
+    CompletableFuture<Result> runSpilling(Twinlog through, Prepared program, Arguments arguments, long epoch) {
+        byte[] inEpoch = ByteBuffer.allocate(DIGEST_BYTES + Long.BYTES)
+                .put(digest)
+                .putLong(epoch)
+                .array();
+        return through.inEpoch(epoch).runAsync(keepingOnce(program, ON_DISK, inEpoch), arguments);
+    }
+
+    private Prepared keepingOnce(Prepared program, String table, byte[] filedDigest) {
         List<Expression> keys = spellings.stream().map(Terms::value).toList();
-        Steps steps = keeping(program.program(), table, keys, Terms.value(Value.of(digest)));
-        return through.runAsync(Prepared.once(steps.toProgram()).assumingAs(program), arguments);
+        Expression filed = Terms.value(Value.of(filedDigest));
+        Steps steps = keeping(program.program(), table, keys, filed, filedDigest.length > DIGEST_BYTES);
+        return Prepared.once(steps.toProgram()).assumingAs(program);
+    }
+
+    static boolean isSpilled(Row record) {
+        return digestOf(record).length == DIGEST_BYTES + Long.BYTES;
+    }
+
+    /** A credential may write its own records, and so leave this column null. */
+    private static byte[] digestOf(Row record) {
+        return record.isNull("digest") ? new byte[0] : record.getBytes("digest");
     }
 
     /** A program that lacks an argument must fail, and not get the key in its place. */
@@ -147,7 +173,8 @@ final class RequestRecord {
                 && given + 1 + spellings.size() <= Limits.ARGUMENTS;
     }
 
-    private static Steps keeping(Program program, String table, List<Expression> keys, Expression digest) {
+    private static Steps keeping(
+            Program program, String table, List<Expression> keys, Expression digest, boolean spilled) {
         Steps steps = Steps.after(program);
         List<Condition> used = new ArrayList<>();
         for (Expression key : keys) {
@@ -159,7 +186,8 @@ final class RequestRecord {
             used.add(steps.get(table, idOf(key)).quiet().found());
         }
         Columns row = idOf(keys.get(0)).and("digest", digest).and("results", Expression.Context.RESULTS);
-        used.add(put(steps, table, row).found());
+        used.add(expiring(spilled ? steps.upsert(table, row) : steps.put(table, row))
+                .found());
         steps.when(new Condition.Any(used), () -> steps.abort(EXISTS));
         return steps;
     }
@@ -172,14 +200,17 @@ final class RequestRecord {
         return error.code() == ErrorCode.ABORTED && error.detail().equals(EXISTS);
     }
 
-    private static RowStep put(Steps steps, String table, Columns row) {
-        return steps.put(table, row)
-                .ttl(Duration.ofMillis(Limits.REQUEST_KEY_TTL_MS))
-                .quiet();
+    private static RowStep expiring(RowStep write) {
+        return write.ttl(Duration.ofMillis(Limits.REQUEST_KEY_TTL_MS)).quiet();
     }
 
     /** A record as a look-up found it. It may be another request's. */
-    record Found(Row row, long epoch) {}
+    record Found(Row row, long epoch) {
+        /** Whether it stands for a record in memory that a reset has erased. */
+        private boolean isErased() {
+            return isSpilled(row) && ByteBuffer.wrap(digestOf(row)).getLong(DIGEST_BYTES) != epoch;
+        }
+    }
 
     /** @param otherwise what to write into the table if there is no record, or null for nothing */
     CompletableFuture<Optional<Found>> find(Twinlog db, String table, @Nullable Columns otherwise) {
@@ -192,19 +223,34 @@ final class RequestRecord {
         if (otherwise != null) {
             steps.when(
                     new Condition.All(places.stream().map(RowStep::missing).toList()),
-                    () -> put(steps, table, id().and("digest", digest).and(otherwise)));
+                    () -> expiring(steps.put(table, id().and("digest", digest).and(otherwise))));
         }
         return db.runAsync(steps)
                 .thenApply(read -> places.stream()
                         .flatMap(place -> read.row(place).stream())
                         .findFirst()
-                        .map(row -> new Found(row, read.epoch())));
+                        .map(row -> new Found(row, read.epoch())))
+                .thenCompose(found -> found.filter(Found::isErased)
+                        .map(erased -> remove(db, erased.row).thenCompose(removed -> find(db, table, otherwise)))
+                        .orElseGet(() -> CompletableFuture.completedFuture(found)));
+    }
+
+    /** Leaves a record that another copy of the request has put in its place. */
+    private static CompletableFuture<Result> remove(Twinlog db, Row record) {
+        String table = record.table().name();
+        Columns id = idOf(Terms.value(record.getString("key")));
+        Steps steps = new Steps();
+        RowStep now = steps.get(table, id).quiet();
+        steps.when(
+                Terms.equal(now.column("digest"), Terms.value(Value.of(digestOf(record)))),
+                () -> steps.delete(table, id).quiet());
+        return db.runAsync(steps);
     }
 
     /** Throws if the key was used for another request, or the error that is remembered. */
     Row checked(Found found) {
         Row row = found.row;
-        if (!Arrays.equals(row.getBytes("digest"), digest)) {
+        if (!Arrays.equals(Arrays.copyOf(digestOf(row), DIGEST_BYTES), digest)) {
             throw TwinlogException.of(
                     ErrorCode.BAD_REQUEST,
                     "the idempotency key " + Failure.quote(key) + " was used for another request");

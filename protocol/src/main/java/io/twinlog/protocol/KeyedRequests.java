@@ -8,6 +8,9 @@ import java.util.List;
 /**
  * The two tables that remember the requests which came with a key. A request's row is written in its own transaction: on disk
  * if that may write there, and otherwise in memory. Every credential may use the rows that have its own name.
+ *
+ * <p>A row that belongs in memory and finds no room there may be <i>spilled</i> to disk, where it counts only in its own epoch.
+ * Such a row is written by an upsert, and any other by a put.
  */
 public final class KeyedRequests {
     public static final String CALLER = "caller";
@@ -37,6 +40,13 @@ public final class KeyedRequests {
                 .toList();
     }
 
+    /** Whether all its writes are deletes, which must work however full the memory tables are. */
+    public static boolean onlyDeletes(Program program) {
+        return program.allSteps().stream()
+                .noneMatch(step ->
+                        step instanceof Step.Row row && row.writes() && row.operation() != Step.RowOperation.DELETE);
+    }
+
     /** Throws a {@link Failure} if the program's client chose the table for its record by a schema that is no longer true. */
     public static void checkPlaceOfRecord(Program program, Schema schema) {
         String rightPlace = null;
@@ -45,7 +55,8 @@ public final class KeyedRequests {
                     && isTable(row.table())
                     && row.values().get("results") == Expression.Context.RESULTS) {
                 rightPlace = rightPlace != null ? rightPlace : tableFor(program, schema);
-                if (!row.table().equals(rightPlace)) {
+                String chosen = row.operation() == Step.RowOperation.UPSERT ? IN_MEMORY.name() : row.table();
+                if (!chosen.equals(rightPlace)) {
                     writtenBy(program).forEach(schema::table);
                     throw ErrorCode.WRONG_TYPE.failure(
                             "a table of this keyed request has been made again with another kind of storage; send it again");

@@ -1,11 +1,11 @@
 package io.twinlog.simulation.engine;
 
+import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.memoryTable;
 import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
@@ -19,6 +19,7 @@ import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Version;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -166,13 +167,55 @@ class MemoryLimitTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "k4-keyed-deletes-of-small-rows", failsWith = "the records of keyed requests fill their share")
     void soDoManyOfRowsThatAreSmallerThanTheirRecords() {
         int small = 500;
         await(keyed("first", steps -> steps.put(MEMORY, id("small"))));
         load(small, (steps, number) -> steps.put(MEMORY, id("small" + number)));
         fill();
         for (int number = 0; number < small; number++) {
+            String key = "small" + number;
+            await(keyed(key, steps -> steps.delete(MEMORY, id(key)).quiet()));
+        }
+    }
+
+    @Test
+    void aDeleteWhoseRecordWentToDiskRunsOnceInEachEpoch() {
+        run(steps -> steps.put(MEMORY, row("job", 1)));
+        fillWithRecords();
+        Consumer<Steps> take = steps -> steps.delete(MEMORY, id("job")).expect(with("count", 1));
+
+        List<Result> copies =
+                many(3, _ -> keyed("take", take)).stream().map(this::await).toList();
+        assertThat(list(Scan.of(KeyedRequests.ON_DISK.name())))
+                .extracting(record -> record.getString("key"))
+                .contains("take");
+        manager().kill();
+        Result first = await(keyed("take", take));
+        assertThat(copies).allSatisfy(copy -> {
+            assertThat(copy.version()).isEqualTo(first.version());
+            assertThat(copy.encoded()).isEqualTo(first.encoded());
+        });
+        assertFails(
+                db.keyed("take", new byte[1]).runAsync(steps(take).prepare(), Arguments.none()),
+                ErrorCode.BAD_REQUEST,
+                "another request");
+
+        reset();
+        run(steps -> steps.put(MEMORY, row("job", 1)));
+        List<Version> again = many(3, _ -> keyed("take", take)).stream()
+                .map(copy -> await(copy).version())
+                .toList();
+        assertThat(again).containsOnly(again.getFirst());
+        assertThat(again.getFirst().epoch()).isGreaterThan(first.epoch());
+        assertThat(list(Scan.of(MEMORY))).isEmpty();
+    }
+
+    /** Leaves no room for another record in memory. */
+    private void fillWithRecords() {
+        await(keyed("first", steps -> steps.put(MEMORY, id("small"))));
+        load(500, (steps, number) -> steps.put(MEMORY, id("small" + number)));
+        fill();
+        for (int number = 0; list(Scan.of(KeyedRequests.ON_DISK.name())).isEmpty(); number++) {
             String key = "small" + number;
             await(keyed(key, steps -> steps.delete(MEMORY, id(key)).quiet()));
         }
