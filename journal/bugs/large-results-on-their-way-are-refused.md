@@ -11,5 +11,7 @@ It got `overloaded` at once, and the message blamed results that clients had not
 with no place in the disk log's line and, unless it is interactive, no locks, so it holds up nobody else.
 
 **Test.** `HungDiskTest`: `largeResultsOfHungCommitsCountTowardsTheBacklog`, unchanged, and `commitsThatWaitedForRoomForTheirResultsGoOnWithTheDisk`. `DeadClientsTest` still passes.
+On three processes, 600 such commits, 60 at a time and with no retries, all succeeded.
 
 **Cost.** Such calls are looked at every 20 ms. Just after a client's death or a failover, one that cannot fit waits for up to a second before it is refused.
+A busy client now keeps its share full, and so dies holding all of it. After four such deaths within two minutes, modest writes went on, but a result of 1 MB was refused.
