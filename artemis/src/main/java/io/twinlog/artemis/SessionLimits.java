@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import java.lang.invoke.VarHandle;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -11,7 +12,6 @@ import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.ServerSession;
 import org.apache.activemq.artemis.core.settings.impl.ResourceLimitSettings;
-import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +24,16 @@ final class SessionLimits {
 
     private record Place(String user, String clientId) {}
 
+    /** {@code isDestroyed} reads another field of this name, which an MQTT connection never sets. */
+    private static final VarHandle DESTROYED = PrivateFields.find(MQTTConnection.class, "destroyed", boolean.class);
+
     /** A limit from here on needs no raising, which could overflow it. */
     private static final int NEVER_REACHED = 1 << 30;
 
     private final ActiveMQServer server;
-    private final Map<RemotingConnection, Place> kept = new ConcurrentHashMap<>();
+    private final Map<MQTTConnection, Place> kept = new ConcurrentHashMap<>();
     private final Map<String, Object> turns = new ConcurrentHashMap<>();
-    private final Set<RemotingConnection> guests = ConcurrentHashMap.newKeySet();
+    private final Set<MQTTConnection> guests = ConcurrentHashMap.newKeySet();
     /** By how much each user's limit in Artemis is above the true one. */
     private final Map<String, Integer> raised = new ConcurrentHashMap<>();
 
@@ -100,7 +103,8 @@ final class SessionLimits {
     private Map<Object, Object> holders(String user) {
         Map<Object, Object> holders = new HashMap<>();
         kept.forEach((connection, place) -> {
-            if (place.user.equals(user)) {
+            // Its client may have seen it close already, and any session that it still has is counted below.
+            if (place.user.equals(user) && !(boolean) DESTROYED.getVolatile(connection)) {
                 holders.put(connection, place.clientId);
             }
         });

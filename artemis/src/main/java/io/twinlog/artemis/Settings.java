@@ -6,6 +6,8 @@ import io.twinlog.client.Twinlog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,7 +18,10 @@ import javax.net.ssl.SSLContext;
  *
  * @param name what the tables' names start with
  */
-record Settings(Options client, Optional<String> broker, String name, Duration ttl) {
+record Settings(List<Entrance> entrances, Optional<String> broker, String name, Duration ttl) {
+    /** The options of a client that tries this address first. A client keeps to the cluster that it meets first. */
+    record Entrance(String address, Options client) {}
+
     private static final List<String> KEYS =
             List.of("connect", "broker", "tables", "ttlMs", "timeoutMs", "tokenFile", "tlsCa");
 
@@ -30,14 +35,32 @@ record Settings(Options client, Optional<String> broker, String name, Duration t
         if (addresses == null) {
             throw new IllegalArgumentException("the Twinlog plugin needs the property connect, as HOST:PORT,...");
         }
-        Options client = Twinlog.options(addresses).timeout(millis(properties, "timeoutMs", 5000));
-        Optional.ofNullable(properties.get("tokenFile")).map(Path::of).ifPresent(client::tokenFile);
-        Optional.ofNullable(properties.get("tlsCa")).ifPresent(file -> client.tls(trusting(file)));
+        List<String> inOrder = new ArrayList<>(List.of(addresses.strip().split("\\s*,\\s*", -1)));
+        List<Entrance> entrances = new ArrayList<>();
+        while (entrances.size() < inOrder.size()) {
+            entrances.add(new Entrance(inOrder.get(0), client(inOrder, properties)));
+            Collections.rotate(inOrder, -1);
+        }
         return new Settings(
-                client,
+                entrances,
                 Optional.ofNullable(properties.get("broker")),
                 properties.getOrDefault("tables", "mqtt"),
                 millis(properties, "ttlMs", 3000));
+    }
+
+    /** A seat of a cluster that was given up may run on. So the next try begins at the node that refused, or else at another. */
+    Entrance after(Entrance last, String refusal) {
+        return entrances.stream()
+                .filter(entrance -> refusal.contains(entrance.address + ":"))
+                .findFirst()
+                .orElse(entrances.get((entrances.indexOf(last) + 1) % entrances.size()));
+    }
+
+    private static Options client(List<String> addresses, Map<String, String> properties) {
+        Options client = Twinlog.options(addresses).timeout(millis(properties, "timeoutMs", 5000));
+        Optional.ofNullable(properties.get("tokenFile")).map(Path::of).ifPresent(client::tokenFile);
+        Optional.ofNullable(properties.get("tlsCa")).ifPresent(file -> client.tls(trusting(file)));
+        return client;
     }
 
     private static SSLContext trusting(String file) {

@@ -32,13 +32,15 @@ final class Store implements AutoCloseable {
     /** Replaced after each failure. Devices that connect meanwhile wait for the present attempt. */
     private volatile CompletableFuture<Registry> registry = new CompletableFuture<>();
 
+    private Settings.Entrance entrance;
     private @Nullable String lastProblem;
     private volatile boolean closed;
 
     Store(Settings settings, String broker) {
         this.settings = settings;
         this.broker = broker;
-        this.db = settings.client().connect();
+        this.entrance = settings.entrances().get(0);
+        this.db = entrance.client().connect();
         this.users = new Users(settings.name());
         LoginsInUse inUse = new LoginsInUse(Store::closeConnection);
         this.logins = new Logins(inUse, user -> users.find(db, user));
@@ -91,13 +93,15 @@ final class Store implements AutoCloseable {
         }
         lastProblem = problem;
         boolean isNewCluster = cause instanceof TwinlogException failure && failure.code() == ErrorCode.INCOMPATIBLE;
-        CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(isNewCluster ? this::reconnect : this::open);
+        CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
+                .execute(isNewCluster ? () -> reconnect(problem) : this::open);
     }
 
-    private synchronized void reconnect() {
+    private synchronized void reconnect(String refusal) {
         if (!closed) {
             db.close();
-            db = settings.client().connect();
+            entrance = settings.after(entrance, refusal);
+            db = entrance.client().connect();
             open();
         }
     }
