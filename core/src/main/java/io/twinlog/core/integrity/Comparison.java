@@ -21,6 +21,9 @@ final class Comparison {
     /** For each node, the tables in which a majority of the seats agrees against it. */
     private final Map<String, List<TableRef>> outvoted = new HashMap<>();
 
+    /** Whether the seats whose disks are right in every table are a majority, which could go on without the rest and rebuild them. */
+    private final boolean mayGiveUpDisks;
+
     /** @param names those of tables and indexes, by id */
     Comparison(List<String> seats, Map<String, Note.Findings> findings, Map<Integer, String> names) {
         this.seats = seats;
@@ -31,6 +34,15 @@ final class Comparison {
                 .distinct()
                 .sorted(Comparator.comparingInt(TableRef::id))
                 .forEach(this::compare);
+        List<String> right = findings.entrySet().stream()
+                .filter(node -> node.getValue().stage() == Note.Stage.FINISHED && !hasWrongDisk(node.getKey()))
+                .map(Map.Entry::getKey)
+                .toList();
+        mayGiveUpDisks = seatsAmong(right) > seats.size() / 2;
+    }
+
+    private boolean hasWrongDisk(String node) {
+        return outvoted.getOrDefault(node, List.of()).stream().anyMatch(TableRef::onDisk);
     }
 
     private void compare(TableRef table) {
@@ -67,8 +79,11 @@ final class Comparison {
         return nodes.stream().filter(seats::contains).count();
     }
 
+    /** The tables for which the node is to be rebuilt. */
     List<TableRef> outvotedIn(String node) {
-        return outvoted.getOrDefault(node, List.of());
+        return outvoted.getOrDefault(node, List.of()).stream()
+                .filter(table -> mayGiveUpDisks || !table.onDisk())
+                .toList();
     }
 
     /** @param unfinished what to say of a node that was still reading */
@@ -94,7 +109,10 @@ final class Comparison {
             case SPOILED -> "it was catching up, or its tables were replaced";
             case DIVERGED -> "its checksum differed from a majority's, and it is being rebuilt";
             case FINISHED -> {
-                if (outvoted.containsKey(node)) {
+                if (!mayGiveUpDisks && hasWrongDisk(node)) {
+                    yield "it differs from a majority, but its disk is not rebuilt, since too few seats are right in every"
+                            + " table. Restore a backup that one of those serves";
+                } else if (outvoted.containsKey(node)) {
                     yield "it differs from a majority, and is being rebuilt";
                 }
                 yield differs ? "the nodes differ and no majority agrees, so none is rebuilt" : "";

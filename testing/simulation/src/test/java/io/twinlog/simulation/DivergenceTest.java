@@ -169,15 +169,7 @@ class DivergenceTest {
         Map.Entry<byte[], byte[]> row = lastDiskRow(victim, table(DISK).id());
         byte[] right = row.getValue();
         victim.tableDisk().tamper(row.getKey(), changed(right));
-        SimulatedNode.Life judge = leader.life();
-        CompletableFuture<VerifyReport> report = new CompletableFuture<>();
-        judge.task()
-                .deliver(() -> judge.node().integrity().verify(found -> {
-                    victim.pause();
-                    report.complete(found);
-                }));
-        expectOnlyDiffering(cluster.await(report), victim);
-        cluster.runFor(SECOND);
+        pauseBeforeItsVerdict(victim);
 
         SimulatedNode killed = how.startsWith("it") ? victim : leader;
         killed.kill();
@@ -189,6 +181,57 @@ class DivergenceTest {
         cluster.awaitReady(cluster.nodes());
         assertThat(victim.tableDisk().rows().get(row.getKey())).isEqualTo(right);
         assertThat(victim.tableDisk().kept()).hasSize(1);
+    }
+
+    @Test
+    void declaringSeatsLostPutsNoOutvotedDiskBackToWork() {
+        SimulatedNode victim = follower();
+        SimulatedNode leader = cluster.awaitLeader();
+        List<SimulatedNode> absent = cluster.nodesExcept(List.of(victim, leader, replica));
+        Map.Entry<byte[], byte[]> row = lastDiskRow(victim, table(DISK).id());
+        byte[] right = row.getValue();
+        victim.tableDisk().tamper(row.getKey(), changed(right));
+        pauseBeforeItsVerdict(victim);
+        victim.kill();
+        absent.forEach(SimulatedNode::kill);
+        victim.start();
+        cluster.runFor(3 * SECOND);
+
+        assertThat(cluster.await(cluster.declareLost(leader, absent)).done()).isFalse();
+        absent.forEach(SimulatedNode::start);
+        cluster.awaitReady(cluster.nodes());
+        assertThat(victim.tableDisk().rows().get(row.getKey())).isEqualTo(right);
+    }
+
+    private void pauseBeforeItsVerdict(SimulatedNode victim) {
+        SimulatedNode.Life judge = cluster.awaitLeader().life();
+        CompletableFuture<VerifyReport> report = new CompletableFuture<>();
+        judge.task()
+                .deliver(() -> judge.node().integrity().verify(found -> {
+                    victim.pause();
+                    report.complete(found);
+                }));
+        expectOnlyDiffering(cluster.await(report), victim);
+        cluster.runFor(SECOND);
+    }
+
+    @Test
+    void disksAreNotGivenUpIfThoseThatAreRightAreNoMajority() {
+        List<SimulatedNode> wrong = cluster.nodesExcept(List.of(cluster.awaitLeader(), replica));
+        Map.Entry<byte[], byte[]> row =
+                lastDiskRow(wrong.getFirst(), table(DISK).id());
+        wrong.getFirst().tableDisk().tamper(row.getKey(), changed(row.getValue()));
+        int index = table(DISK).indexes().getFirst().id();
+        wrong.getLast().tableDisk().tamper(lastDiskRow(wrong.getLast(), index).getKey(), null);
+
+        VerifyReport report = cluster.verify();
+        cluster.runFor(3 * SECOND);
+
+        cluster.await(increment(db, "after", MEMORY, DISK));
+        assertThat(report.nodes())
+                .filteredOn(node -> node.outcome() == Outcome.DIFFERS)
+                .hasSize(2)
+                .allMatch(node -> node.detail().contains("is not rebuilt"));
     }
 
     @ParameterizedTest

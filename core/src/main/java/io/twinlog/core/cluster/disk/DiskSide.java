@@ -381,11 +381,11 @@ public final class DiskSide {
         witness.review(log.configuration());
         Identity own = Objects.requireNonNull(identity);
         String exposure = bootCheck.exposure(log.last());
-        if (trust.barred()) {
+        if (member == null && !trust.forked() && bootCheck.outvoted()) {
+            // A disk that was only barred could be put back to work, as an old copy is.
+            giveUpKeepingFiles(OUTVOTED);
+        } else if (trust.barred()) {
             reviewBarred(own, bootCheck, log);
-        } else if (member == null && bootCheck.outvoted()) {
-            trust.barAsOld(own, OUTVOTED);
-            context.requestReview();
         } else if (exposure != null && !trust.pardoned()) {
             trust.barAsOld(own, "it is an old copy: " + exposure);
             context.requestReview();
@@ -454,7 +454,7 @@ public final class DiskSide {
         switch (trust.reviewBarred(check, log)) {
             case WAIT -> {}
             case REBUILD -> {
-                if (trust.forked() || check.outvoted()) {
+                if (trust.forked()) {
                     giveUpKeepingFiles(trust.bar());
                 } else {
                     giveUp(trust.bar());
