@@ -37,7 +37,7 @@ final class SchemaGuard {
     private final Consumer<Schema> test;
     private volatile @Nullable Checking checking;
 
-    /** @param epoch the one that the program needs, unless its caller names one. Zero for any */
+    /** @param epoch the one that the program needs, or zero for any */
     SchemaGuard(Statement statement, String tableName, long epoch, Consumer<Schema> test) {
         this.epoch = epoch;
         this.statement = statement;
@@ -57,9 +57,7 @@ final class SchemaGuard {
     /** For a program that has only read, or has run under locks and has yet to commit. */
     Result check(Result result, Schema newest) {
         if (epoch != 0 && result.epoch() != epoch) {
-            throw TwinlogException.of(
-                    ErrorCode.WRONG_EPOCH,
-                    "the table " + tableName + " was emptied by a reset while it was being listed");
+            throw emptied();
         }
         return TwinlogException.translating(() -> {
             test.accept(newest);
@@ -67,7 +65,15 @@ final class SchemaGuard {
         });
     }
 
+    private TwinlogException emptied() {
+        return TwinlogException.of(
+                ErrorCode.WRONG_EPOCH, "the table " + tableName + " was emptied by a reset while it was being listed");
+    }
+
     CompletableFuture<Result> run(Calls calls, Arguments arguments) {
+        if (epoch != 0 && calls.epoch() != 0 && calls.epoch() != epoch) {
+            return CompletableFuture.failedFuture(emptied());
+        }
         Call.Terms terms = (calls.epoch() == 0 ? calls.inEpoch(epoch) : calls).terms();
         try {
             return runUnder(calls.client().catalog.newest(), calls, arguments, terms);

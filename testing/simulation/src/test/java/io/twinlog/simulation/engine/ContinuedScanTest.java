@@ -180,4 +180,15 @@ class ContinuedScanTest extends EngineScenario {
                 .handle((_, _) -> 0));
         assertThat(count(DISK, "pages")).as("writes beside the scan").isZero();
     }
+
+    @Test
+    void namingThePresentEpochDoesNotCarryAPageOverAReset() {
+        createSales(memoryTable(SALES));
+        Scan next = secondPage(Scan.of(SALES).limit(3));
+        reset();
+        long epoch = await(increment(db, "any", MEMORY)).epoch();
+
+        assertFails(scanAndWrite(db.inEpoch(epoch), next, DISK), ErrorCode.WRONG_EPOCH, "reset");
+        assertThat(count(DISK, "pages")).isZero();
+    }
 }
