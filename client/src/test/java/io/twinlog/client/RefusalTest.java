@@ -68,6 +68,24 @@ class RefusalTest extends ScriptedTest {
         assertThat(events).singleElement().isInstanceOf(WatchEvent.Ended.class);
     }
 
+    @Test
+    void refusalsFromBeforeTheTokenWorkedEndNoWatchAtTheNextFailover() {
+        cluster.token = "another";
+        breakConnections();
+        cluster.token = "";
+        cluster.pass(5000);
+        events.clear();
+        var unused = db.watchAsync("memory", List.of(), null, events::add);
+        cluster.nextCall().done(10);
+        cluster.pass(10);
+
+        cluster.frozen.addAll(List.of(B, C));
+        cluster.kill(A);
+        cluster.pass(100);
+
+        assertThat(events).isEmpty();
+    }
+
     /** A cluster that was restored to two of the old seats and a new one. Only the end of its watch tells a broker to connect anew. */
     @Test
     void aWatchHearsOfARestoreThatLeftASeatBehind() {

@@ -172,6 +172,9 @@ final class Nodes {
     void onClosed(Connection connection, @Nullable String problem, Reply.@Nullable Rejected rejection) {
         Node node = connection.node;
         node.connection = null;
+        if (connection.founded()) {
+            forgetRefusals();
+        }
         if (node.isDetour) {
             detours.remove(node);
         } else if (problem != null) {
@@ -185,6 +188,11 @@ final class Nodes {
                 byAddress.remove(node.address);
             }
         }
+    }
+
+    /** Nobody asks a node again while another serves, so its refusal may be of an old token, or from before it knew this one. */
+    private void forgetRefusals() {
+        byAddress.values().stream().filter(node -> !isStranger(node)).forEach(node -> node.rejection = null);
     }
 
     /** After a restore to other seats, those that were left behind stay dead, or run on as a minority. */
