@@ -276,7 +276,7 @@ final class RequestRecord {
         }
         ByteSink results = new ByteSink();
         steps.forEach(step -> Results.write(results, step));
-        return new Result(
+        return Result.kept(
                 new Reply.Done(0, version.epoch(), version.position(), results.toByteArray()),
                 catalog.namesOf(kept.namesUnder(catalog.newest())));
     }

@@ -27,6 +27,9 @@ public final class Result {
     /** The program that gave it, if that is known. */
     private final @Nullable Statement statement;
 
+    /** A write has committed by now. Its pages were checked within its transaction. */
+    private final boolean ofWrite;
+
     /** Decoded on first use. Threads may race to do it, and get equal immutable lists. */
     private @Nullable List<StepResult> steps;
 
@@ -35,13 +38,23 @@ public final class Result {
     }
 
     Result(Reply.Done done, Catalog.Names names, @Nullable Statement statement) {
+        this(done, names, statement, statement != null && statement.mayWrite());
+    }
+
+    private Result(Reply.Done done, Catalog.Names names, @Nullable Statement statement, boolean ofWrite) {
+        this.ofWrite = ofWrite;
         this.statement = statement;
         this.done = done;
         this.names = names;
     }
 
+    /** The answer that the record of a keyed write has kept. */
+    static Result kept(Reply.Done done, Catalog.Names names) {
+        return new Result(done, names, null, true);
+    }
+
     Result with(Catalog.Names others) {
-        return new Result(done, others, statement);
+        return new Result(done, others, statement, ofWrite);
     }
 
     public long epoch() {
@@ -119,7 +132,7 @@ public final class Result {
 
     /** The same results, which do not keep their program in memory. */
     public Result withoutProgram() {
-        return new Result(done, names);
+        return new Result(done, names, null, ofWrite);
     }
 
     /** The same as the node that answered had it, which is what gave a page its order. */
@@ -156,9 +169,7 @@ public final class Result {
     }
 
     private @Nullable StepResult find(RangeStep step) {
-        // A write has committed by now. Its pages were checked within its transaction.
-        boolean wrote = statement != null && statement.mayWrite();
-        return checked(find(step.number, step.built(), step.isQuiet()), wrote ? null : step.origin);
+        return checked(find(step.number, step.built(), step.isQuiet()), ofWrite ? null : step.origin);
     }
 
     private @Nullable StepResult find(int number, @Nullable Step step, boolean quiet) {

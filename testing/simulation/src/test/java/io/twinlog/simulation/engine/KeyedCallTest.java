@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.KeyedCall;
 import io.twinlog.client.Prepared;
+import io.twinlog.client.RangeStep;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
@@ -51,6 +52,22 @@ class KeyedCallTest extends EngineScenario {
     private static void assertSame(Result again, Result first) {
         assertThat(again.version()).isEqualTo(first.version());
         assertThat(again.encoded()).isEqualTo(first.encoded());
+    }
+
+    @Test
+    void theContinuedCountOfARepeatCanBeReadAfterItsOrderHasChanged() {
+        load(5, (steps, number) -> steps.put(DISK, row(numbered(number), 1)));
+        Scan scan = Scan.of(DISK).limit(2);
+        Steps steps = new Steps();
+        RangeStep rest = steps.count(await(db.reads().scanAsync(scan)).next(scan));
+        steps.put(MEMORY, row("a", 1));
+        Prepared program = steps.prepare();
+        Result first = await(db.keyed("count", REQUEST).runAsync(program, Arguments.none()));
+        await(db.tables().changeAsync(DISK, TableChange.NONE.rename("id", "name")));
+
+        Result again = await(db.keyed("count", REQUEST).runAsync(program, Arguments.none()));
+
+        assertThat(again.count(rest)).isEqualTo(first.count(rest)).isPositive();
     }
 
     @Test
