@@ -6,4 +6,9 @@
 - **Fix.** The first thing that `main` does for `server` is to handle them, by an exit with 0. The systemd unit counts 143 as success.
 - **Test.** `EarlyStopTest`. Its `aNodeThatIsStoppedWhileItsJvmStartsExitsWithZero` is expected to fail.
 - **Cost.** None.
-- **What is left.** Before `main`, no code of ours is in the process, and the node has touched nothing. A parent process could change the exit code, but SIGKILL to it would then leave the node running. That was not tried.
+- **What is left.** Before `main`, no code of ours is in the process, and the node has touched nothing. On a busy machine that was the first 200 to 400 ms.
+  The gap cannot be closed: until a program has run its first instructions, SIGTERM kills it, and that holds for a launcher too.
+- **Failed attempts** to narrow it, each with a signal after 10 to 400 ms:
+  - Starting with the signal blocked changed no exit code. The JVM unblocks it, and handles it itself before `main`.
+  - Starting with it ignored lost it in all six tries, so the node ran on.
+  - A parent process could change the exit code, but SIGKILL to it would leave the node running. That was not built.

@@ -6,4 +6,3 @@
 - **Fix.** The limit is two and a half times the silence, and at least a second (`Timing.forSilence`). Nothing changes at the default.
 - **Test.** `SettingsBuilderTest`, and `SettingsTest.aLongerSilenceBearsASlowerFlushButNotAHungDisk`.
 - **Cost.** With a raised silence, the lead stays longer on a hung disk: 12.5 s at 5,000 ms.
-- **Not explained.** One churn run once [paused all commits for 1,018 ms](../fault-testing.md#the-two-pauses). Its logs are gone, and it has not come back.

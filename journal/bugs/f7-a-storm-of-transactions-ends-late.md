@@ -14,4 +14,6 @@
 | A blocked caller ends its own wait at the deadline | 1,223 and 628 | 9.9 s |
 | Refusals are not rationed | 0 and 58 | 6.7 s |
 
+No order of work can do it. Each thread is always in a call, so the mean call lasts the number of threads over the calls that end in a second. A mean under 300 ms needs those 330,000, which is a matter of processors.
+
 **Test.** `CrowdTest.aStormOfTransactionsEndsByItsDeadline`, which is expected to fail. Each refusal there takes 50 µs of a scripted clock, in place of saturated processors.

@@ -1,4 +1,4 @@
-# Disk rows expired more slowly than they were written
+# Disk rows expired more slowly than they were written (open at the highest rates)
 
 **Found by** an independent test of load.
 
@@ -12,4 +12,9 @@
 
 **Cost.** Each disk row is looked up twice. The rate is still finite: 8,192 rows for each round of the disk log.
 
-**What is left.** The script that found it allows 3 s. On eight cores of a busy machine the last row went 2.1 s late, and with four other clusters on those cores 7 s late.
+**What is left.** Writers can still commit more rows in one round of the disk log than the sweeps delete, and the backlog then grows until they slow down.
+In the simulator, with flushes of 100 ms and 20,000 rows always on their way, 127,000 were left after 160,000 had been sent. With 14,000 at a time and a pause for the answers, it stayed under 17,100.
+The script that found the bug allows 3 s. On eight cores of a busy machine the last row went 2.1 s late, and with other clusters on those cores 7 and 10 s late.
+`ExpiryTest.diskRowsGoAsFastAsTheyComeFromWritersThatNeverPause` is expected to fail.
+
+Neither way to end it was tried. Larger sweeps would take the room for waiting calls from callers. Refusing writes with a time to live while a table is behind would also refuse them after a mass expiry or a long outage.

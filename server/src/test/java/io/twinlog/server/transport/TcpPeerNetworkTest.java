@@ -1,7 +1,9 @@
 package io.twinlog.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.core.port.Lane;
 import io.twinlog.protocol.ByteSink;
 import java.io.DataInputStream;
@@ -9,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -115,6 +118,30 @@ class TcpPeerNetworkTest {
                     assertThat(second.getInputStream().read()).isEqualTo(0xFF);
                     assertThat(sender.events).containsOnly("connected");
                 }
+            }
+        }
+    }
+
+    /** Commits wait this long if the connections of the lock manager's log stall, and the churn allows a pause of a second. */
+    @Test
+    @KnownBug(journal = "f3-one-pause-of-a-second", failsWith = "the life of a stalled connection")
+    void aStalledConnectionIsGivenUpWithinASecond() throws Exception {
+        try (ServerSocket stalled = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+            String address = "127.0.0.1:" + stalled.getLocalPort();
+            sender.send(address, Lane.CONTROL, new byte[] {1});
+            try (Socket connection = stalled.accept()) {
+                connection.getOutputStream().write(PeerHello.VERSION);
+                DataInputStream in = new DataInputStream(connection.getInputStream());
+                // The first message comes only once the answer to the hello has been read.
+                PeerHello hello = new PeerHello(Lane.CONTROL, 1, PeerAdmission.OPEN.pass(false));
+                in.skipNBytes(hello.encode().length + Integer.BYTES + 1);
+                TimeUnit.NANOSECONDS.sleep(IncomingPeer.RECEIPT_GAP_NANOS * 5 / 4);
+                long sentAt = System.nanoTime();
+                sender.send(address, Lane.CONTROL, new byte[] {1});
+                assertThatIOException().isThrownBy(in::readLong);
+                assertThat(Duration.ofNanos(System.nanoTime() - sentAt))
+                        .as("the life of a stalled connection")
+                        .isLessThan(Duration.ofSeconds(1));
             }
         }
     }

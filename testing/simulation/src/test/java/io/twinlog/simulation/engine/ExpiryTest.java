@@ -19,8 +19,10 @@ import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.simulation.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -334,6 +336,33 @@ class ExpiryTest extends EngineScenario {
         await(allOf(writes));
         cluster.runFor(2 * SECOND);
         assertThat(ids(Scan.of(DISK)).size()).isZero();
+    }
+
+    @Test
+    @KnownBug(journal = "t4-disk-rows-expire-too-slowly", failsWith = "overdue rows, earlier and later")
+    void diskRowsGoAsFastAsTheyComeFromWritersThatNeverPause() {
+        putFor(DISK, "first", 1);
+        cluster.nodes().forEach(node -> node.disks().forEach(disk -> disk.setSlowness(100 * MILLISECOND)));
+        Queue<CompletableFuture<Result>> writes = new ArrayDeque<>();
+        List<CompletableFuture<Long>> counts = new ArrayList<>();
+        for (int commit = 1; commit <= 100; commit++) {
+            int first = 1000 * commit;
+            writes.add(db.runAsync(steps(steps -> many(
+                    1000,
+                    number -> steps.put(DISK, id(numbered(first + number)))
+                            .ttl(Duration.ofMillis(1))
+                            .quiet()))));
+            if (writes.size() == 20) {
+                await(writes.remove());
+            }
+            if (commit == 60 || commit == 100) {
+                counts.add(db.staleReads().countAsync(Scan.of(DISK)));
+            }
+        }
+        List<Long> left = counts.stream().map(this::await).toList();
+        assertThat(left.getLast())
+                .as("overdue rows, earlier and later: %s", left)
+                .isLessThan(left.getFirst() + 10_000);
     }
 
     @Test
