@@ -3,8 +3,8 @@
 - **Found by** an independent test of the commands.
 - **How it showed.** Beside seats with 5000, a seat and a replica with the default were not ready in 68 and 63 looks of 100, and the seat called running seats silent.
 - **Cause.** Each node sent by its own `Pace`, and judged the others by it too.
-- **Fix.** A node still judges by its own setting. It tells that setting in its reports and pulls, and the others send beacons, heartbeats and empty replies often enough for the shortest (`Context.sendingPace`).
+- **Fix.** A node still judges by its own setting. It tells that setting in its reports and pulls, and the others send beacons, heartbeats, orders and empty replies often enough for the shortest (`Context.sendingPace`).
   The field ends the message, where older nodes ignore it, and is left out at the default. On processes both nodes were then ready in 100 looks of 100.
 - **Not chosen.** All could go by the longest setting. One mistyped node would then slow every failover, and timeouts would change under running elections.
-- **Test.** `SettingsTest`: `aNodeWithAShorterSilenceThanTheOthersStaysReady`, `soDoesAReplica` and `aMajorityWithAShorterSilenceKeepsItsLeader`.
+- **Test.** `SettingsTest`: `aNodeWithAShorterSilenceThanTheOthersStaysReady`, `soDoesAReplica`, `aNodeWithALongerSilenceRepeatsItsOrdersOftenEnough` and `aMajorityWithAShorterSilenceKeepsItsLeader`.
 - **Cost.** More idle messages while the settings differ. A node of 0.4.0 with the longer setting does not adapt.

@@ -107,7 +107,7 @@ final class Orders {
             return Long.MAX_VALUE;
         }
         if (context.now() >= repeatAt) {
-            repeatAt = context.now() + context.pace.heartbeat();
+            repeatAt = context.now() + context.sendingPace().heartbeat();
             for (Pending next : List.copyOf(pending.values())) {
                 noteDiskWait(next);
                 if (context.now() < next.giveUpAt) {

@@ -76,6 +76,19 @@ class SettingsTest {
         assertThat(leader.cluster.status().disk().term()).isEqualTo(term);
     }
 
+    @Test
+    void aNodeWithALongerSilenceRepeatsItsOrdersOftenEnough() {
+        ToyCluster all = runningWithSilence(50);
+        ToyNode patient = all.followers().getFirst();
+        restartWithSilence(patient, 60_000);
+        all.awaitReady(all.nodes);
+        all.world.runFor(2 * SECOND);
+        all.addNode();
+        long begun = all.world.now();
+        assertThat(all.changeSeats(patient, all.nodes).done()).isTrue();
+        assertThat(all.world.now() - begun).isLessThan(10 * SECOND);
+    }
+
     private static ToyCluster runningWithSilence(long millis) {
         ToyCluster all = new ToyCluster(1, 3);
         for (ToyNode node : all.nodes) {
