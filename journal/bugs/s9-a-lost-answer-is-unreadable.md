@@ -6,8 +6,17 @@
 
 **Cause.** An outcome is kept without its tables, and the client knew only the schemas from before and after.
 
-**Fix.** If the schema changed while an answer was lost, the client asks for the tables of its version with `ReadPastTables`, before it hands the answer on. Sending them with each answer was rejected, since a failover could then queue a definition for every call in flight. **Still open:** `PastTables` is in memory, so after a reset, or once every node has restarted, the row still throws. At first a client that had not heard of the table or the columns read them with the later names. It now throws whenever a name may have moved between columns that it did not know. Closing that needs the former definitions in the table store for as long as an earlier outcome is unconfirmed, which is a new kind of entry and of key. Or each call could name the revision that its client knew, and be refused if names have changed since, which needs no storage but a new message on the path of every call. Neither was tried.
+**Fix.** If the schema changed while an answer was lost, the client asks for the tables of its version with `ReadPastTables`, before it hands the answer on. Sending them with each answer was rejected, since a failover could then queue a definition for every call in flight.
 
-**Test.** `ChangeTableTest`: `anAnswerThatWasLostWhileANameMovedHasTheNamesOfItsTime` and `anAnswerThatWasLostWhileItsTableCameAndWentCanBeRead`. `norIsOneWhoseTableOrColumnsItsClientHadNotHeardOf` checks that wrong names are refused. `aLostAnswerKeepsItsNamesOverAReset` shows what is open.
+`PastTables` is in memory, so at first the row still threw after a reset, or once every node had restarted. From feature level 4 the table store therefore keeps former definitions too (`FormerTables`), while an earlier outcome is unconfirmed and up to 512 KiB,
+and a node answers from those. An entry of the disk log begins that, so all nodes agree on where it began. A new era and a backup drop them. The client confirms nothing for the second in which it asks.
 
-**Cost.** Such an answer takes one more round trip, or up to a second if no node knows.
+No store can remember every definition. Past that bound the client throws whenever a name may have moved, even between columns that it had not heard of. It also throws for an answer that came just before a reset which moved the change itself to the end of its epoch, since their order is then unknown.
+
+**Test.** `ChangeTableTest`: `anAnswerThatWasLostWhileANameMovedHasTheNamesOfItsTime`, `anAnswerThatWasLostWhileItsTableCameAndWentCanBeRead`, `aLostAnswerKeepsItsNamesOverAReset` and `soDoesOneWhoseTableCameAndWentBeforeTheReset`.
+`aLostAnswerWhoseNamesNoNodeRemembersIsNotReadWithTheWrongOnes` and `norIsOneWhoseTableOrColumnsItsClientHadNotHeardOf` check that wrong names are refused past the bound. `FormerTablesTest` has the edges, and `FailoverTest` the confirmation.
+On a real node that was killed and started again, the row had its names.
+
+**A failed attempt** kept definitions whatever the outcomes, so that a dropped table left a row in the store, which `SchemaTest` forbids.
+
+**Cost.** Such an answer takes one more round trip, or up to a second if no node knows. A rename or a drop also writes the table's former definition, and each seat holds up to 512 KiB more.

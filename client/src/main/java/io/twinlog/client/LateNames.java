@@ -15,9 +15,6 @@ import java.util.stream.Stream;
 
 /** Finds the names for the rows of an answer that was lost while the schema changed. The nodes remember their recent changes. */
 final class LateNames {
-    /** The call has succeeded, so its answer does not wait long for a node that remembers. */
-    private static final long PATIENCE_NANOS = 1000 * Timing.MS;
-
     private LateNames() {}
 
     /** If no node can tell, the result stays as it is, and reading a row whose names are in doubt throws. */
@@ -42,7 +39,7 @@ final class LateNames {
     /** Yields nothing if no node can tell. */
     static void ask(Calls calls, long deadline, Command.ReadPastTables read, Consumer<Optional<Schema>> then) {
         long now = calls.timing().now();
-        long time = Math.min(deadline - now, PATIENCE_NANOS);
+        long time = Math.min(deadline - now, Timing.LATE_NAMES);
         if (time <= 0 || calls.client().catalog.protocolVersion() < Wire.PAST_TABLES_VERSION) {
             then.accept(Optional.empty());
             return;

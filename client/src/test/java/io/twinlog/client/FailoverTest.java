@@ -314,4 +314,19 @@ class FailoverTest extends ScriptedTest {
         assertThat(failure(late)).hasMessageContaining("closed");
         assertThat(cluster.links).isEmpty();
     }
+
+    @Test
+    void anAnswerThatWasLostOverAChangeOfTheSchemaIsNotConfirmedWhileItsNamesMayBeAskedFor() {
+        CompletableFuture<Result> lost = write(cluster.connect());
+        cluster.nextCall();
+        cluster.schema = new Schema(2, 10, List.of(MEMORY));
+        List.copyOf(cluster.links).forEach(link -> link.breakOff("reset"));
+        cluster.nextCall().done(10);
+        cluster.outcome(lost);
+
+        cluster.pass(900);
+        assertThat(cluster.otherRequests).noneMatch(Request.Confirm.class::isInstance);
+        cluster.pass(600);
+        assertThat(cluster.otherRequests).anyMatch(Request.Confirm.class::isInstance);
+    }
 }

@@ -48,6 +48,8 @@ final class Session {
     private long unconfirmedResultBytes;
     private long lastConfirmed = -Timing.CONFIRM;
     private int confirmAfter = CONFIRM_EVERY;
+    /** The nodes keep former names only while an outcome needs them, so none is confirmed while those are being asked for. */
+    private long confirmFrom = Long.MIN_VALUE;
 
     Session(
             Timing timing,
@@ -188,6 +190,9 @@ final class Session {
         noteRan(call);
         if (call != null) {
             unconfirmedResultBytes += done.result().length;
+            if (call.resent && manager.schema().revision() > call.sentUnder.revision()) {
+                confirmFrom = timing.recent() + Timing.LATE_NAMES;
+            }
             call.onDone(done, manager, catalog);
             afterAnswer();
         }
@@ -242,7 +247,7 @@ final class Session {
     }
 
     private void afterAnswer() {
-        if (unconfirmed >= confirmAfter) {
+        if (unconfirmed >= confirmAfter && timing.recent() >= confirmFrom) {
             confirm();
         }
         sendWhatFits();
@@ -250,8 +255,8 @@ final class Session {
 
     /** A confirmation costs the cluster about as much as a call, so a few small outcomes wait for more. */
     private void confirmIfDue(long now) {
-        if ((long) unconfirmed * OUTCOME_BYTES + unconfirmedResultBytes >= CONFIRM_SOON_BYTES
-                || now - lastConfirmed >= Timing.CONFIRM) {
+        boolean holdsMuch = (long) unconfirmed * OUTCOME_BYTES + unconfirmedResultBytes >= CONFIRM_SOON_BYTES;
+        if (now >= confirmFrom && (holdsMuch || now - lastConfirmed >= Timing.CONFIRM)) {
             confirm();
         }
     }

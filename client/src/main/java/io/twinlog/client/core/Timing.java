@@ -12,6 +12,8 @@ public final class Timing {
     static final long TICK_IDLE = 250 * MS;
 
     static final long CONFIRM = 250 * MS;
+    /** The call has succeeded, so a lost answer does not wait longer than this for a node that remembers its names. */
+    public static final long LATE_NAMES = 1000 * MS;
 
     static final long PING_WHEN_WAITING = 50 * MS;
     static final long PING_WHEN_WATCHING = 250 * MS;

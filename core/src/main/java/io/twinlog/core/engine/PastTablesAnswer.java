@@ -1,5 +1,6 @@
 package io.twinlog.core.engine;
 
+import io.twinlog.core.state.DiskState;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.PastTables;
 import io.twinlog.protocol.Command;
@@ -18,24 +19,36 @@ final class PastTablesAnswer {
     private PastTablesAnswer() {}
 
     /** @param congested whether the client has yet to read earlier answers, which a small request could make pile up */
-    static Reply to(long sequence, Command.ReadPastTables read, Applier applier, boolean congested) {
+    static Reply to(long sequence, Command.ReadPastTables read, Applier applier, DiskState disk, boolean congested) {
+        long epoch = applier.memory().epoch();
+        if (congested) {
+            return new Reply.Failed(sequence, epoch, ErrorCode.OVERLOADED, "earlier answers are still unread");
+        }
+        Optional<List<Table>> tables = fromMemory(read, applier).or(() -> fromDisk(read, disk));
+        if (tables.isEmpty()) {
+            return new Reply.Failed(
+                    sequence,
+                    epoch,
+                    ErrorCode.UNAVAILABLE,
+                    "this node does not know the tables of version " + read.at());
+        }
+        return new Reply.Done(
+                sequence,
+                epoch,
+                read.at().position(),
+                Schema.ofOnly(tables.get()).withoutRowData().encode());
+    }
+
+    private static Optional<List<Table>> fromMemory(Command.ReadPastTables read, Applier applier) {
         MemoryState memory = applier.memory();
         PastTables past = memory.pastTables();
         long position = read.at().position();
         boolean sameEpoch = read.at().epoch() == memory.epoch();
-        if (congested) {
-            return new Reply.Failed(sequence, memory.epoch(), ErrorCode.OVERLOADED, "earlier answers are still unread");
-        } else if (!applier.isWhole()
-                || read.at()
-                                .compareTo(new Version(
-                                        memory.epoch(), memory.committed().position()))
-                        > 0
+        Version committed = new Version(memory.epoch(), memory.committed().position());
+        if (!applier.isWhole()
+                || read.at().compareTo(committed) > 0
                 || !(read.tableIds().isEmpty() || (sameEpoch && past.reaches(position)))) {
-            return new Reply.Failed(
-                    sequence,
-                    memory.epoch(),
-                    ErrorCode.UNAVAILABLE,
-                    "this node does not know the tables of version " + read.at());
+            return Optional.empty();
         }
         Schema now = memory.committed().schema();
         long since = sameEpoch ? position : Long.MAX_VALUE;
@@ -43,16 +56,18 @@ final class PastTablesAnswer {
                 .limit(Limits.TABLES)
                 .flatMap(name -> Optional.ofNullable(past.droppedAfter(since, name)).or(() -> now.find(name)).stream())
                 .map(Table::id);
-        List<Table> tables = Stream.concat(read.tableIds().stream(), named)
+        return Optional.of(Stream.concat(read.tableIds().stream(), named)
                 .limit(Limits.TABLES)
                 .distinct()
                 .flatMap(id -> Stream.concat(Stream.ofNullable(past.at(since, id)), Stream.ofNullable(now.withId(id)))
                         .limit(1))
-                .toList();
-        return new Reply.Done(
-                sequence,
-                memory.epoch(),
-                position,
-                Schema.ofOnly(tables).withoutRowData().encode());
+                .toList());
+    }
+
+    /** Names are asked for by watches, which follow the memory log alone. */
+    private static Optional<List<Table>> fromDisk(Command.ReadPastTables read, DiskState disk) {
+        List<Integer> ids =
+                read.tableIds().stream().limit(Limits.TABLES).distinct().toList();
+        return read.names().isEmpty() ? disk.tablesAt(read.at(), ids) : Optional.empty();
     }
 }

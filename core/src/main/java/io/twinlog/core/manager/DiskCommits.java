@@ -3,6 +3,7 @@ package io.twinlog.core.manager;
 import io.twinlog.core.callers.Line;
 import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.state.CallId;
 import io.twinlog.core.state.DiskCommand;
 import io.twinlog.core.state.DiskState;
@@ -66,6 +67,7 @@ final class DiskCommits implements DiskLog {
     private final Deque<Proposal> toPropose = new ArrayDeque<>();
     private final Long2ObjectHashMap<Pending> byIndex = new Long2ObjectHashMap<>();
     private long publishedThrough;
+    private boolean keepsFormerTables;
     private volatile String trouble = "";
 
     DiskCommits(EngineContext context, long registration, Sequencer sequencer, LockTable locks, Room room) {
@@ -80,6 +82,7 @@ final class DiskCommits implements DiskLog {
         this.registration = registration;
         this.sequencer = sequencer;
         this.locks = locks;
+        this.keepsFormerTables = context.disk().keepsFormerTables();
         this.publishedThrough = context.memory().tail().publishedDiskIndex();
     }
 
@@ -167,6 +170,10 @@ final class DiskCommits implements DiskLog {
     void propose(Settler settler) {
         if (!toPropose.isEmpty()) {
             settler.settlePublished();
+            if (!keepsFormerTables && context.logs().featureLevel() >= FeatureLevel.RELEASE_0_5) {
+                keepsFormerTables = true;
+                context.logs().proposeDisk(new DiskCommand.KeepFormerTables(registration).encode());
+            }
         }
         while (!toPropose.isEmpty()) {
             Proposal proposal = toPropose.removeFirst();

@@ -13,6 +13,7 @@ public sealed interface DiskCommand {
     int COMMIT = 1;
     int SETTLE = 2;
     int TIME = 3;
+    int KEEP_FORMER_TABLES = 4;
 
     long registration();
 
@@ -48,6 +49,9 @@ public sealed interface DiskCommand {
     /** From feature level 4. */
     record Time(long registration, StoredTime time) implements DiskCommand {}
 
+    /** From feature level 4. From here on the table store keeps the definitions that tables have had. */
+    record KeepFormerTables(long registration) implements DiskCommand {}
+
     default byte[] encode() {
         int bytes = this instanceof Commit commit ? commit.result().length : 0;
         ByteSink out = new ByteSink(bytes + 64).writeByte(FORMAT).writeVarLong(registration());
@@ -59,6 +63,7 @@ public sealed interface DiskCommand {
                 return out.writeVarLong(commit.writes().length).toByteArrayWith(commit.writes());
             }
             case Time stored -> stored.time().write(out.writeByte(TIME));
+            case KeepFormerTables _ -> out.writeByte(KEEP_FORMER_TABLES);
             case Settle settle ->
                 out.writeByte(SETTLE)
                         .writeList(settle.positions(), (position, to) -> to.writeVarLong(position))
@@ -81,6 +86,7 @@ public sealed interface DiskCommand {
             case COMMIT ->
                 new Commit(registration, CallId.read(in), in.readBytes(), SchemaChange.read(in), in.readBytes());
             case TIME -> new Time(registration, StoredTime.read(in));
+            case KEEP_FORMER_TABLES -> new KeepFormerTables(registration);
             case SETTLE ->
                 new Settle(
                         registration,

@@ -8,6 +8,7 @@ import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.SchemaEdit;
 import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -59,6 +61,7 @@ public final class DiskState implements DiskMachine {
     private long settledBytes;
     private long writtenBytes;
     private StoredSchema schema = new StoredSchema();
+    private FormerTables formers = new FormerTables();
     private @Nullable StoredTime time;
 
     public boolean isLoaded() {
@@ -119,6 +122,15 @@ public final class DiskState implements DiskMachine {
         return schema.get();
     }
 
+    public boolean keepsFormerTables() {
+        return formers.areKept();
+    }
+
+    /** The tables with the names that they had at this version, if the table store knows those. */
+    public Optional<List<Table>> tablesAt(Version at, List<Integer> tableIds) {
+        return formers.at(at, tableIds, epoch, schema.get());
+    }
+
     /** Null until a lock manager has stored one. */
     public @Nullable StoredTime time() {
         return time;
@@ -156,6 +168,7 @@ public final class DiskState implements DiskMachine {
         settledThrough = writtenThrough = abandonedThrough = memoryTableDroppedAt = 0;
         outcomeBytes = outboxBytes = settledBytes = writtenBytes = 0;
         schema = new StoredSchema();
+        formers = new FormerTables();
         time = null;
     }
 
@@ -169,6 +182,7 @@ public final class DiskState implements DiskMachine {
                 case DiskKeys.HEAD -> readHead(value);
                 case DiskKeys.SCHEMA -> schema.load(value);
                 case DiskKeys.TABLE -> schema.loadTable(value);
+                case DiskKeys.FORMER -> formers.load(key, value);
                 case DiskKeys.TIME -> time = StoredTime.read(value);
                 case DiskKeys.OUTBOX -> enqueue(key.readLong(), (DiskCommand.Commit) DiskCommand.decode(row.value()));
                 case DiskKeys.OUTCOME ->
@@ -209,6 +223,9 @@ public final class DiskState implements DiskMachine {
                 settle.abandoned()
                         .forEach(call -> abandonedThrough = Math.max(abandonedThrough, forget(call, effects)));
                 settle.positions().forEach(position -> settleOldest(position, effects));
+                if (!settle.confirmed().isEmpty() || !settle.abandoned().isEmpty()) {
+                    formers.forgetUnneeded(this::firstOutcome, effects);
+                }
                 writeHead(effects);
             }
             case DiskCommand.Time stored
@@ -218,6 +235,7 @@ public final class DiskState implements DiskMachine {
                         DiskKeys.state(DiskKeys.TIME).toByteArray(),
                         time.write(new ByteSink()).toByteArray());
             }
+            case DiskCommand.KeepFormerTables _ when current -> formers.beginKeeping(effects);
             default -> {}
         }
     }
@@ -250,6 +268,9 @@ public final class DiskState implements DiskMachine {
                 Math.max(before.nextId() + SKIPPED_IDS, Math.clamp(number / 1000 - START_OF_2025, 0, HIGHEST_JUMP));
         SchemaEdit jump = new SchemaEdit(before.revision(), revision, nextId, List.of(), List.of());
         schema.apply(new SchemaChange.Edit(jump, ""), effects);
+        // A client may hold a version of the history that was given up.
+        formers.erase(effects);
+        formers = new FormerTables();
         if (CredentialHold.put(before, "era-" + number, effects)) {
             // It counts as a commit, so that no node reads the credentials from a store that lacks the row.
             settledThrough = index;
@@ -280,8 +301,8 @@ public final class DiskState implements DiskMachine {
 
     private void settleOldest(long position, WriteBatch effects) {
         Map.Entry<Long, DiskCommand.Commit> oldest = Objects.requireNonNull(outbox.pollFirstEntry());
-        DiskCommand.Commit commit =
-                requestVersions.stamp(oldest.getValue(), schema.get(), new Version(epoch, position));
+        Version version = new Version(epoch, position);
+        DiskCommand.Commit commit = requestVersions.stamp(oldest.getValue(), schema.get(), version);
         settledThrough = oldest.getKey();
         outboxBytes -= commit.bytes();
         settledBytes += commit.bytes();
@@ -297,8 +318,9 @@ public final class DiskState implements DiskMachine {
                 }
             }
         }
+        formers.onSettled(version, effects);
         if (commit.schemaChange() != null) {
-            changeSchema(commit.schemaChange(), effects);
+            changeSchema(commit.schemaChange(), version, effects);
         }
         Committed outcome = outcomes.get(commit.call());
         if (outcome != null) {
@@ -306,7 +328,7 @@ public final class DiskState implements DiskMachine {
         }
     }
 
-    private void changeSchema(SchemaChange change, WriteBatch effects) {
+    private void changeSchema(SchemaChange change, Version version, WriteBatch effects) {
         Schema before = schema.get();
         schema.apply(change, effects);
         Schema changed = schema.get();
@@ -319,6 +341,21 @@ public final class DiskState implements DiskMachine {
         if (lacksMemoryTable(before, changed)) {
             memoryTableDroppedAt = settledThrough;
         }
+        long surelyThrough = version.position() < Version.END_OF_EPOCH ? version.position() : lastSettledOutcome();
+        formers.onChange(settledThrough, version, surelyThrough, PastTables.losingNames(before, changed), effects);
+    }
+
+    private long firstOutcome() {
+        return outcomes.values().stream().mapToLong(Committed::diskIndex).min().orElse(Long.MAX_VALUE);
+    }
+
+    /** The highest position in this epoch that an outcome got before the reset, or zero. */
+    private long lastSettledOutcome() {
+        return outcomes.values().stream()
+                .filter(outcome -> outcome.epoch == epoch && outcome.position < Version.END_OF_EPOCH)
+                .mapToLong(Committed::position)
+                .max()
+                .orElse(0);
     }
 
     private void putOutcome(CallId call, Committed outcome, WriteBatch effects) {

@@ -5,6 +5,7 @@ import io.twinlog.protocol.Table;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +41,9 @@ public final class PastTables {
     }
 
     void onChange(long position, Schema before, Schema after) {
-        for (Table table : before.tables()) {
-            Table now = after.withId(table.id());
-            if (now == null || !keepsNames(table, now)) {
-                formers.add(new Former(table, position, now == null));
-                heapBytes += formers.getLast().heapBytes();
-            }
+        for (Table table : losingNames(before, after)) {
+            formers.add(new Former(table, position, after.withId(table.id()) == null));
+            heapBytes += formers.getLast().heapBytes();
         }
         while (heapBytes > MOST_HEAP_BYTES) {
             Former oldest = formers.removeFirst();
@@ -55,7 +53,17 @@ public final class PastTables {
         }
     }
 
-    private static boolean keepsNames(Table table, Table later) {
+    /** The tables whose definitions the later schema cannot stand in for. */
+    static List<Table> losingNames(Schema before, Schema after) {
+        return before.tables().stream()
+                .filter(table -> !keepsNames(table, after.withId(table.id())))
+                .toList();
+    }
+
+    private static boolean keepsNames(Table table, @Nullable Table later) {
+        if (later == null) {
+            return false;
+        }
         return table.equals(later)
                 || (IntStream.range(0, table.slotCount())
                                 .allMatch(slot -> table.columnAt(slot).equals(later.columnAt(slot)))

@@ -29,13 +29,14 @@ public final class StoredState {
 
     /**
      * Takes the same rows a second time, and removes those that quote tables' rows in passing. A commit that waits is
-     * settled, as a restore would do. A result that waits is dropped, since no client follows a backup to its new cluster.
+     * settled, as a restore would do. A result that waits is dropped, as are the former tables that name its columns,
+     * since no client follows a backup to its new cluster.
      */
     public void finish(StoredRow row, WriteBatch effects) {
         if (kindOf(row) == DiskKeys.OUTBOX) {
             settling = settling != null ? settling : loaded();
             settling.settleStored(row, effects);
-        } else if (kindOf(row) == DiskKeys.OUTCOME) {
+        } else if (kindOf(row) == DiskKeys.OUTCOME || kindOf(row) == DiskKeys.FORMER) {
             effects.delete(row.key());
         }
     }

@@ -12,7 +12,6 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Mirror;
 import io.twinlog.client.Prepared;
@@ -21,6 +20,7 @@ import io.twinlog.client.Row;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
+import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.ErrorCode;
@@ -268,7 +268,7 @@ class ChangeTableTest extends EngineScenario {
 
     @Test
     void aLostAnswerWhoseNamesNoNodeRemembersIsNotReadWithTheWrongOnes() {
-        Row row = answerLostOverARenameAndAReset();
+        Row row = answerLostOverARenameAndAReset(this::crowdOutFormerTables);
         assertThatThrownBy(() -> row.getLong("count"))
                 .isInstanceOf(IllegalStateException.class)
                 .hasMessageContainingAll("the call succeeded", "count");
@@ -292,23 +292,49 @@ class ChangeTableTest extends EngineScenario {
             await(increment(other, "a", table));
             cluster.runFor(300 * MILLISECOND);
             await(other.tables().changeAsync(table, NONE.rename(first, second).rename(second, first)));
+            crowdOutFormerTables();
             reset();
         });
         assertThatThrownBy(() -> row.value(first)).hasMessageContaining("the call succeeded");
     }
 
     @Test
-    @KnownBug(journal = "s9-a-lost-answer-is-unreadable", failsWith = "its rows cannot be read")
     void aLostAnswerKeepsItsNamesOverAReset() {
-        assertThat(answerLostOverARenameAndAReset().getLong("count")).isOne();
+        assertThat(answerLostOverARenameAndAReset(() -> {}).getLong("count")).isOne();
     }
 
-    private Row answerLostOverARenameAndAReset() {
+    @Test
+    void soDoesOneWhoseTableCameAndWentBeforeTheReset() {
+        Twinlog other = cluster.connect();
+        process().openSockets().forEach(socket -> socket.stall(300 * MILLISECOND));
+        Row row = lostAnswer("late", () -> {
+            await(other.tables().createAsync(counters(diskTable("late")).build()));
+            await(increment(other, "a", "late"));
+            cluster.runFor(300 * MILLISECOND);
+            await(other.tables().dropAsync("late"));
+            reset();
+        });
+        assertThat(row.getLong("count")).isOne();
+    }
+
+    /** Drops more definitions than the table store keeps. */
+    private void crowdOutFormerTables() {
+        Twinlog other = cluster.connect();
+        TableBuilder wide = diskTable("wide").key("id", STRING);
+        many(250, column -> wide.column("c".repeat(120) + column, STRING));
+        for (int round = 0; round < 20; round++) {
+            await(other.tables().createAsync(wide.build()));
+            await(other.tables().dropAsync("wide"));
+        }
+    }
+
+    private Row answerLostOverARenameAndAReset(Runnable between) {
         await(increment(db, "a", DISK));
         return lostAnswer(DISK, () -> {
             await(cluster.connect()
                     .tables()
                     .changeAsync(DISK, NONE.rename("count", "data").rename("data", "count")));
+            between.run();
             reset();
         });
     }
