@@ -21,6 +21,9 @@ final class Store implements AutoCloseable {
     private static final long WARNING_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     final Logins logins;
+    // These begin anew with each start of the broker, whose stop may drop the tasks that give places back.
+    final BacklogRoom backlogs = new BacklogRoom();
+    final Intake intake = new Intake(System::nanoTime);
 
     private final Settings settings;
     private final String broker;
@@ -50,6 +53,9 @@ final class Store implements AutoCloseable {
 
     /** Artemis must hear of an MQTT connection's end from its {@link Turnstile}. */
     private static void closeConnection(RemotingConnection connection) {
+        if (!connection.getTransportConnection().isOpen()) {
+            return;
+        }
         String why = "its user's key has changed unseen, so the name may be another user's";
         LOG.warn("The connection from {} is closed: {}", connection.getRemoteAddress(), why);
         if (connection instanceof MQTTConnection) {

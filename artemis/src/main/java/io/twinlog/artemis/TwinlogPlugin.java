@@ -41,8 +41,6 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             Caffeine.newBuilder().weakKeys().weakValues().build();
 
     private final LocalIds ids = new LocalIds();
-    private final BacklogRoom backlogs = new BacklogRoom();
-    private final Intake intake = new Intake(System::nanoTime);
     private Map<String, String> properties = Map.of();
     private @Nullable Settings settings;
     private volatile @Nullable Store store;
@@ -134,8 +132,8 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             connection.getTransportConnection().close();
         } else {
             ArtemisSide side = new ArtemisSide(server, Objects.requireNonNull(limits), mqtt, artemis);
-            Turnstile turnstile =
-                    new Turnstile(open, side, ids, new HeldPackets(artemis.channel(), backlogs), intake.newTicket());
+            Turnstile turnstile = new Turnstile(
+                    open, side, ids, new HeldPackets(artemis.channel(), open.backlogs), open.intake.newTicket());
             artemis.pipeline().addBefore(artemis.name(), "twinlog", turnstile);
         }
     }
