@@ -136,13 +136,14 @@ public final class Integrity {
             case Note.Answer answer -> judge.onAnswer(from, answer.reading());
             case Note.Verdict verdict -> verdicts.add(verdict);
             case Note.Findings findings ->
-                verdictOn(findings).ifPresent(verdict -> logs.send(from, Lane.CONTROL, verdict.encode()));
+                verdictOn(findings, from).ifPresent(verdict -> logs.send(from, Lane.CONTROL, verdict.encode()));
         }
     }
 
-    private Optional<Note.Verdict> verdictOn(Note.Findings findings) {
+    private Optional<Note.Verdict> verdictOn(Note.Findings findings, @Nullable String from) {
         return verification != null && verification.id == findings.verification()
-                ? Optional.ofNullable(verification.hear(findings, ports.clock().nowNanos()))
+                ? Optional.ofNullable(
+                        verification.hear(findings, from, ports.clock().nowNanos()))
                 : Optional.of(new Note.Verdict(findings.verification(), List.of()));
     }
 
@@ -165,6 +166,9 @@ public final class Integrity {
         boolean marked = current != null && current.poll(now);
         if (verification != null && verification.isRunning()) {
             wait = Math.min(wait, verification.poll(now));
+            if (!verification.isRunning()) {
+                reportAtOnce();
+            }
         }
         dueAt = Math.min(dueAt, now + Math.min(wait, Marker.BUSY_PERIOD_NANOS));
         return marked || judge.divergences() != divergences || dueAt <= now ? 0 : dueAt - now;
@@ -187,7 +191,7 @@ public final class Integrity {
         for (Survey survey : surveys.values()) {
             Note.Findings findings = survey.findings(logs.name(), judge.divergences());
             if (logs.leadership() != 0 || (verification != null && verification.id == survey.verification)) {
-                verdictOn(findings).ifPresent(verdicts::add);
+                verdictOn(findings, null).ifPresent(verdicts::add);
             } else {
                 logs.send(logs.leaderAddress(), Lane.BULK, findings.encode());
             }

@@ -2,6 +2,7 @@ package io.twinlog.core.integrity;
 
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.port.Lane;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.protocol.Schema;
@@ -46,6 +47,7 @@ final class Verification {
     private final Map<Integer, String> names =
             new HashMap<>(Map.of(TableRef.LEASES.id(), "(leases)", TableRef.NOTES.id(), "(notes)"));
     private final Map<String, Note.Findings> findings = new TreeMap<>();
+    private final Map<String, String> addresses = new TreeMap<>();
     private final Map<String, Long> movedAt = new HashMap<>();
     private final List<Consumer<VerifyReport>> callers = new ArrayList<>();
     private @Nullable Slice slice = Slice.first(SLICE_BYTES);
@@ -78,8 +80,8 @@ final class Verification {
         return result == null;
     }
 
-    /** Returns the verdict on that node, once there is one. */
-    Note.@Nullable Verdict hear(Note.Findings found, long now) {
+    /** Returns the verdict on that node, once there is one. The address is null for this node. */
+    Note.@Nullable Verdict hear(Note.Findings found, @Nullable String address, long now) {
         if (result != null) {
             return new Note.Verdict(id, result.outvotedIn(found.node()));
         }
@@ -91,6 +93,9 @@ final class Verification {
         if (news) {
             findings.put(found.node(), found);
             movedAt.put(found.node(), now);
+            if (address != null) {
+                addresses.put(found.node(), address);
+            }
         }
         return null;
     }
@@ -145,6 +150,13 @@ final class Verification {
                 logs.noteOutvoted(seat, disk);
             }
         }
+        // All hear of it together, or the first to be rebuilt could copy from another that has yet to ask.
+        addresses.forEach((node, address) -> {
+            List<TableRef> differing = compared.outvotedIn(node);
+            if (!differing.isEmpty()) {
+                logs.send(address, Lane.CONTROL, new Note.Verdict(id, differing).encode());
+            }
+        });
         VerifyReport report = compared.report(unfinished);
         callers.forEach(caller -> caller.accept(report));
     }

@@ -234,6 +234,22 @@ class DivergenceTest {
                 .allMatch(node -> node.detail().contains("is not rebuilt"));
     }
 
+    @Test
+    void twoNodesWithDifferentWrongMemoryTablesAreBothRebuilt() {
+        List<SimulatedNode> wrong = cluster.nodesExcept(List.of(cluster.awaitLeader(), replica));
+        changeLastMemoryRow(wrong.getFirst(), table(MEMORY).id());
+        addStrayEntry(wrong.getLast(), table(MEMORY).indexes().getFirst().id());
+
+        assertThat(cluster.verify().outcome()).isEqualTo(Outcome.DIFFERS);
+        cluster.runFor(3 * SECOND);
+        cluster.awaitReady(cluster.nodes());
+
+        assertThat(cluster.await(count(db, "row" + (ROWS - 1), MEMORY))).isEqualTo(ROWS - 1);
+        assertThat(cluster.verify().tables())
+                .filteredOn(table -> !table.differing().isEmpty())
+                .isEmpty();
+    }
+
     @ParameterizedTest
     @EnumSource
     void aFullComparisonFindsAWrongMemoryIndex(Victim who) {
