@@ -7,6 +7,7 @@
 **Cause.** Deadlines are kept by the event threads, which the clients share. Each client dials every seat in its search, and decodes a schema on each connection.
 
 **Fix.** None yet. Another thread cannot end a call, because only its event thread knows whether it has been sent. With 1,200 clients on four cores and nine listeners that closed or ignored every connection, calls ended at most 0.4 s late, so dialling alone does not explain it. The clients of a process could share one search.
+A flag that both threads see would tell a timer whether the call was sent, but the callback would then run off the event thread, where callers and the client's own stages rely on it. That was not built.
 
 It was tried again with 1,200 clients, 6,000 calls a second with timeouts of 500 ms, and five real nodes that were paused for 2 s. No call ended a second late.
 In the worst run the event threads spent most of their busy time in sockets' writes, reads and connects, and about a tenth in decoding schemas.
