@@ -15,5 +15,4 @@ The replica then stops following. If no source feeds it for 3.2 s and it is told
 
 **Rejected.** The replica could empty its tables and go on. But what it keeps beside them, such as the schema that it tells clients, goes by revisions that the other history uses too.
 
-**What is left.** If every seat boots from an old copy without the flag, they [cannot tell](h10-folder-from-before-the-cluster-grew.md), and use epochs again: they have the state of a cluster that only lost power. `noEpochIsUsedAgainIfEveryMachineBootsFromASnapshotInSecret` is expected to fail.
-Taking every epoch after a power cut from the clock would hide it, but has not been tried. Replicas and sources of 0.4.0 do not compare fingerprints.
+**What is left.** Replicas and sources of 0.4.0 do not compare fingerprints. The reuse of epochs has [its own entry](epochs-after-secret-snapshots.md).

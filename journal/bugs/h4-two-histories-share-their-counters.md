@@ -22,7 +22,7 @@ The era is in the term because Raft already stores and spreads that. A field bes
 An era [raises the level](h6-folders-from-before-level-4.md) if it must, so `seats lost` begins one during an upgrade too, once the running seats are upgraded.
 
 **What is left.** No era begins while a running seat cannot follow level 4. A node of 0.4.0 skips a roster whose revision jumps, and as the leader would not reset for an era, and its code cannot be changed.
-Upgraded nodes then take the next epoch from the clock, which helps only if one of them leads. Nothing else jumps.
-In `RestoredInAnUpgradeTest`, `aRunningClientForgetsTheSchemaThoughASeatRunsTheOldRelease` is expected to fail.
+Upgraded nodes then take the next epoch from the clock, and [raise the schema's revision](epochs-after-secret-snapshots.md) to it, as `RestoredInAnUpgradeTest.aRunningClientForgetsTheSchemaThoughTheSeatsAreHeldToTheOldLevel` shows.
+That helps only if one of them leads. Terms and the roster's revision do not jump, and no token is held.
 
 If the lost history had begun an era of its own, [only the clocks](h3-one-slow-clock-after-a-restore.md) rank the two.

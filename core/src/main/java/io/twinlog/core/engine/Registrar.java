@@ -1,19 +1,29 @@
 package io.twinlog.core.engine;
 
 import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.state.CallId;
 import io.twinlog.core.state.DiskCommand;
 import io.twinlog.core.state.DiskState;
 import io.twinlog.core.state.MemoryEntry;
 import io.twinlog.core.state.MemoryState;
+import io.twinlog.core.state.SchemaChange;
 import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.SchemaEdit;
+import java.util.List;
 
 /** Takes a leader through its registration: the next number in the disk log, then the same number in the memory log. */
 final class Registrar {
+    private static final int MOST_SKIPPED_IDS = 1000;
+
     private final Logs logs;
     private final DiskState disk;
     private long leadership;
     private long registration;
     private long diskIndex;
+    /** The last entry that this proposed to the disk log. */
+    private long lastDiskIndex;
+
     private long memoryIndex;
 
     Registrar(Logs logs, DiskState disk) {
@@ -33,7 +43,7 @@ final class Registrar {
         if (!isCurrent()) {
             return logs.leadership() != 0;
         }
-        return memoryIndex == 0 ? disk.registeredAt() == diskIndex : appliedMemoryIndex >= memoryIndex;
+        return memoryIndex == 0 ? isOnDisk() : appliedMemoryIndex >= memoryIndex;
     }
 
     /** Returns the registration once both logs have committed it, and zero until then. */
@@ -47,8 +57,10 @@ final class Registrar {
                 // Clients refuse a lower number than they have seen, and only the epoch rises when old disks go on.
                 registration = Math.max(disk.registration() + 1, disk.epoch());
                 diskIndex = logs.proposeDisk(new DiskCommand.Register(registration).encode());
+                boolean skipped = memory.registration() == 0 && registration > disk.registration() + 1;
+                lastDiskIndex = skipped ? raiseSchemaToEpoch() : diskIndex;
             }
-        } else if (memoryIndex == 0 && disk.registeredAt() == diskIndex) {
+        } else if (memoryIndex == 0 && isOnDisk()) {
             if (disk.epoch() != memory.epoch()) {
                 throw new IllegalStateException("leading epoch " + memory.epoch() + " in epoch " + disk.epoch());
             }
@@ -58,5 +70,27 @@ final class Registrar {
             memoryIndex = logs.proposeMemory(entry.toByteArray());
         }
         return memoryIndex != 0 && appliedMemoryIndex >= memoryIndex ? registration : 0;
+    }
+
+    private boolean isOnDisk() {
+        return disk.registeredAt() == diskIndex && disk.applied() >= lastDiskIndex;
+    }
+
+    /**
+     * An epoch skips numbers if the disks may have gone back. Clients then keep to the highest schema that they have seen,
+     * so the epoch begins with a higher one. It is an ordinary commit, which every release can apply. Returns its last entry.
+     */
+    private long raiseSchemaToEpoch() {
+        Schema schema = disk.schema();
+        long skipped = disk.epoch() - schema.revision();
+        if (skipped <= 0 || !disk.outbox().isEmpty()) {
+            return diskIndex;
+        }
+        int nextId = schema.nextId() + (int) Math.min(skipped, MOST_SKIPPED_IDS);
+        SchemaChange raise = new SchemaChange.Edit(
+                new SchemaEdit(schema.revision(), disk.epoch(), nextId, List.of(), List.of()), "");
+        byte[] nothing = new byte[0];
+        logs.proposeDisk(new DiskCommand.Commit(registration, new CallId(0, 0), nothing, raise, nothing).encode());
+        return logs.proposeDisk(new DiskCommand.Settle(registration, List.of(0L), List.of(), List.of()).encode());
     }
 }

@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.simulation.checks.Agreement;
 import java.util.List;
@@ -201,26 +200,6 @@ class RestoredFoldersTest {
                 .satisfies(
                         result -> assertThat(result.done()).as(result.message()).isTrue())
                 .satisfies(result -> assertThat(result.message()).contains("twinlog credentials confirm"));
-    }
-
-    @Test
-    @KnownBug(journal = "a-replica-mixes-two-histories", failsWith = "the epoch after the secret restore")
-    void noEpochIsUsedAgainIfEveryMachineBootsFromASnapshotInSecret() {
-        start(1, 3);
-        List<Runnable> snapshots = all.stream().map(OldCopies::take).toList();
-        all.forEach(SimulatedNode::kill);
-        all.forEach(SimulatedNode::start);
-        cluster.awaitReady(all);
-        long seen = all.getFirst().node().cluster().status().epoch();
-
-        all.forEach(SimulatedNode::cutPower);
-        snapshots.forEach(Runnable::run);
-        all.forEach(SimulatedNode::start);
-
-        cluster.awaitReady(all);
-        assertThat(all.getFirst().node().cluster().status().epoch())
-                .as("the epoch after the secret restore")
-                .isGreaterThan(seen);
     }
 
     private void start(long seed, int seats) {

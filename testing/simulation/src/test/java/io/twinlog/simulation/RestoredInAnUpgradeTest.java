@@ -8,7 +8,6 @@ import static io.twinlog.simulation.Scripts.increment;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.manager.EngineSettings;
@@ -74,8 +73,7 @@ class RestoredInAnUpgradeTest {
     }
 
     @Test
-    @KnownBug(journal = "h4-two-histories-share-their-counters", failsWith = "the restored count")
-    void aRunningClientForgetsTheSchemaThoughASeatRunsTheOldRelease() {
+    void aRunningClientForgetsTheSchemaThoughTheSeatsAreHeldToTheOldLevel() {
         Runnable restore = snapshotAll();
         replaceTheColumn();
 

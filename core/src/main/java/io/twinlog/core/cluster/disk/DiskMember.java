@@ -25,11 +25,13 @@ public final class DiskMember {
     private final DiskLog log;
     private final Retention retention;
     private final long firstEpoch;
+    private final boolean rebooted;
     private long gatheringUntil = Long.MIN_VALUE;
 
     DiskMember(Context context, DiskMachine machine, Member self, Charter charter, DiskImage image, Tally tally) {
         this.context = context;
         this.firstEpoch = charter.firstEpoch();
+        this.rebooted = tally.emptyAtStart();
         this.retention = new Retention(context);
         this.tables = new DiskTables(context, machine, image, image.headerFor(charter));
         RaftLog entries = image.log(charter);
@@ -48,6 +50,11 @@ public final class DiskMember {
         boolean usable = earlier.isKnown() && earlier.through() >= applied();
         return DiskTables.lineage(
                 usable ? earlier : tables.header().lineage(tables.applied().position()), group.raft.log());
+    }
+
+    /** Whether the machine remembered nothing of this disk when the process started. */
+    public boolean rebooted() {
+        return rebooted;
     }
 
     long flushCount() {

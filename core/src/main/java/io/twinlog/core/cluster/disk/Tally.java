@@ -108,6 +108,7 @@ final class Tally {
     private boolean stopping;
     private long highestEpoch;
     private final long epochAtStart;
+    private final boolean emptyAtStart;
 
     Tally(TallyStore store) {
         this.store = store;
@@ -124,6 +125,12 @@ final class Tally {
             highestEpoch = new BigInteger(1, kept, kept.length - EPOCH_BYTES, EPOCH_BYTES).longValueExact();
         }
         epochAtStart = highestEpoch;
+        emptyAtStart = kept.length == 0;
+    }
+
+    /** Whether this is the first process at this path since the machine started. */
+    boolean emptyAtStart() {
+        return emptyAtStart;
     }
 
     /** The highest epoch that the earlier processes at this path have known. */

@@ -2,7 +2,6 @@ package io.twinlog.core.cluster.memory;
 
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.messages.Charter;
-import io.twinlog.core.cluster.messages.Epoch;
 import io.twinlog.core.cluster.messages.PeerMessage.Declined;
 import io.twinlog.core.cluster.messages.PeerMessage.News;
 import io.twinlog.core.cluster.messages.PeerMessage.Pull;
@@ -82,8 +81,8 @@ public final class MemorySource {
     }
 
     private boolean hasUnknownEpoch(Pull pull) {
-        Epoch own = context.roster().epoch();
-        return pull.epochPrint() != 0 && pull.epoch() >= own.number() && pull.epochPrint() != own.fingerprint();
+        return pull.epochPrint() != 0
+                && pull.epochPrint() != context.roster().epoch().fingerprint();
     }
 
     private void sendNews(String to, Charter charter) {

@@ -18,6 +18,7 @@ import io.twinlog.core.cluster.messages.PeerMessage.News;
 import io.twinlog.core.cluster.messages.PeerMessage.Place;
 import io.twinlog.core.cluster.messages.PeerMessage.Pulled;
 import io.twinlog.core.cluster.messages.PeerMessage.Stripe;
+import io.twinlog.core.cluster.messages.Roster;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,8 +57,7 @@ final class ReadReplica implements Participant {
     public void onMessage(String from, PeerMessage message) {
         switch (message) {
             case News news
-            when contradicts(news.roster().epoch()) ->
-                onContradiction(news.roster().epoch());
+            when contradicts(news.roster()) -> onContradiction(news.roster().epoch());
             case News news -> onNews(news);
             case Declined declined -> fetch.onDeclined(declined);
             case Pulled pulled when pulled.upstream().contains(context.name()) -> fetch.changeSource();
@@ -164,9 +164,11 @@ final class ReadReplica implements Participant {
         return last == null ? List.of() : last.path();
     }
 
-    private boolean contradicts(Epoch told) {
-        Epoch own = context.roster().epoch();
-        return told.number() <= own.number() && !told.equals(own);
+    /** In one history, a later epoch has both a higher number and a higher revision. */
+    private boolean contradicts(Roster told) {
+        Roster own = context.roster();
+        boolean later = told.epoch().number() > own.epoch().number() && told.revision() > own.revision();
+        return !later && !told.epoch().equals(own.epoch());
     }
 
     /** One report may be late, or from a node that is about to be deposed. The tables and their watches cannot go back. */

@@ -10,6 +10,7 @@ import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.LossEvidence;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
+import io.twinlog.core.cluster.messages.Charter;
 import io.twinlog.core.cluster.messages.Epoch;
 import io.twinlog.core.cluster.messages.PeerMessage.ChangeSeats;
 import io.twinlog.core.cluster.messages.PeerMessage.DeclareLost;
@@ -24,6 +25,7 @@ import io.twinlog.raft.Member;
 import io.twinlog.raft.Position;
 import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftLog;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -36,6 +38,9 @@ final class Steward {
     static final String CAUSE_OF_AN_ERA = "the disks went on from what may be old copies";
 
     private static final Logger LOG = NodeLog.of(Steward.class);
+    private static final int FEWEST_SEATS_TO_SKIP = 3;
+    /** Eras count in milliseconds, so the worst clock puts an epoch about a day ahead of theirs. */
+    private static final long MOST_SKIPPED_SECONDS = Duration.ofDays(3 * 365).toSeconds();
 
     private final Context context;
     private final Peers peers;
@@ -67,7 +72,7 @@ final class Steward {
         }
         String cause = evidence.find(own.up(), List.of());
         if (cause != null) {
-            reset(disk, cause);
+            reset(disk, lowestEpochAfterLoss(disk, own), cause);
         } else if (roster.changing() && Voters.seated(disk.group, roster) && memorySeated(own)) {
             LOG.info("The seats are now {}", Seat.names(roster.seats()));
             amend(disk, roster.finishChange());
@@ -103,7 +108,7 @@ final class Steward {
             return waiting(
                     order, "a majority of the memory group may be up even without those seats, so nothing was reset");
         }
-        reset(disk, cause);
+        reset(disk, lowestEpochAfterLoss(disk, own), cause);
         return waiting(order, "a new epoch needs a majority of the seats to answer");
     }
 
@@ -266,8 +271,11 @@ final class Steward {
     private void beginFirstEpoch(DiskMember disk) {
         boolean everyone = peers.seated().stream().allMatch(this::available);
         if (everyone || context.now() - context.rosterSince() > context.pace.patience()) {
-            boolean restored = Objects.requireNonNull(context.charter()).restoredFrom() != 0;
-            reset(disk, restored ? "the cluster was restored" : "the cluster was founded");
+            Charter charter = Objects.requireNonNull(context.charter());
+            reset(
+                    disk,
+                    charter.firstEpoch(),
+                    charter.restoredFrom() != 0 ? "the cluster was restored" : "the cluster was founded");
         }
     }
 
@@ -284,9 +292,22 @@ final class Steward {
         }
     }
 
-    private void reset(DiskMember disk, String cause) {
-        Roster next = afterReset(
-                context.roster(), Objects.requireNonNull(context.charter()).firstEpoch(), cause);
+    /**
+     * After a reboot every disk may be a snapshot, and nobody can tell. So the epoch moves on by the seconds that the last
+     * one lasted, which is more than any later history has used. Very few seats may be those that a cluster grew from, and
+     * must not outrank it.
+     */
+    private long lowestEpochAfterLoss(DiskMember disk, Standing own) {
+        Roster roster = context.roster();
+        if (own.up() || !disk.rebooted() || roster.seats().size() < FEWEST_SEATS_TO_SKIP) {
+            return 0;
+        }
+        long seconds = (peers.wallMillis() - roster.epoch().beganAtMillis()) / 1000;
+        return roster.epoch().number() + Math.clamp(seconds, 0, MOST_SKIPPED_SECONDS);
+    }
+
+    private void reset(DiskMember disk, long lowestEpoch, String cause) {
+        Roster next = afterReset(context.roster(), lowestEpoch, cause);
         if (next != null) {
             amend(disk, next);
         }

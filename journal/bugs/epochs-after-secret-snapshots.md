@@ -1,0 +1,26 @@
+# Epochs were used again after every machine booted from a snapshot
+
+**Fixed for three seats or more.**
+
+**Found by** independent tests of consensus and of repairs.
+
+**How it showed.** Every machine booted from a snapshot, and nobody gave `--disk-restored`. The next epoch was one that clients had seen, so versions fell, and a running client read the wrong column.
+
+**Cause.** The seats have the state of a cluster that only lost power, and counted on from it.
+
+**Fix.** Nothing can tell the two apart, so every such reset allows for a snapshot.
+
+- A leader whose machine has rebooted moves the epoch on by the seconds that the last one lasted. A history from the same disks cannot have got further, unless its epochs lasted under a second.
+- The first lock manager of an epoch that has skipped numbers raises the schema's revision to it, and skips up to 1,000 table ids. It uses an ordinary commit, so this needs no feature level.
+- A replica exits if it is told of a higher epoch whose roster has no higher revision.
+
+**Tests.** `SecretSnapshotsTest`. `noEpochIsUsedAgainByOneSeat` is expected to fail.
+
+**Cost.** After a power cut the epoch is a larger number. The first registration after it, or after a restore, takes two more entries.
+
+**Rejected.** An [era](h4-two-histories-share-their-counters.md) at every power cut would hold all tokens until an operator confirmed them. Counting in milliseconds would let a fast clock at a power cut outrank a later restore.
+
+**Why fewer seats do not skip.** One rebooted seat may be a [founder from before the growth](h10-folder-from-before-the-cluster-grew.md), and cannot know. If it skipped, it would outrank the cluster that still runs, and clients that now refuse it would take its old rows.
+`theEpochOfAFounderFromBeforeTheGrowthStaysBelowTheClusters` keeps that. Three former seats that all go back beside their cluster do have this effect.
+
+**Limits.** The clocks must not go back. The revision must be below the new epoch in both histories, which fails only if the schema changed more often than the epoch counts seconds. Revoked tokens come back, since nothing shows that a revocation was lost.

@@ -1,0 +1,116 @@
+package io.twinlog.simulation;
+
+import static io.twinlog.protocol.ColumnType.INT64;
+import static io.twinlog.simulation.Scripts.DISK;
+import static io.twinlog.simulation.Scripts.connectAndCreateTables;
+import static io.twinlog.simulation.Scripts.count;
+import static io.twinlog.simulation.Scripts.increment;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.TableChange;
+import io.twinlog.protocol.Value;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Every machine boots from a snapshot, and nobody tells the nodes. To them it is a power cut. */
+class SecretSnapshotsTest {
+    private SimulatedCluster cluster;
+    private Twinlog db;
+    private List<SimulatedNode> all;
+    private List<Runnable> snapshots;
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void noEpochIsUsedAgain() {
+        expectHigherEpochs(3);
+    }
+
+    @Test
+    @KnownBug(journal = "epochs-after-secret-snapshots", failsWith = "the epoch after the secret restore")
+    void noEpochIsUsedAgainByOneSeat() {
+        expectHigherEpochs(1);
+    }
+
+    private void expectHigherEpochs(int seats) {
+        startAndTakeSnapshots(seats);
+        restartAll(SimulatedNode::kill);
+        restartAll(SimulatedNode::cutPower);
+        for (int restores = 0; restores < 2; restores++) {
+            restartAll(SimulatedNode::kill);
+            long seen = epoch();
+
+            bootFromTheSnapshots();
+
+            assertThat(epoch()).as("the epoch after the secret restore").isGreaterThan(seen);
+        }
+    }
+
+    @Test
+    void aRunningClientForgetsTheSchemaOfTheHistoryBefore() {
+        startAndTakeSnapshots(3);
+        cluster.await(db.tables().changeAsync(DISK, TableChange.NONE.drop("count")));
+        cluster.await(db.tables().changeAsync(DISK, TableChange.NONE.add("count", INT64, Value.of(0L))));
+        assertThat(cluster.await(count(db, "a", DISK))).isZero();
+        int firstUnusedId = cluster.await(db.tables().schemaAsync()).nextId();
+
+        bootFromTheSnapshots();
+
+        assertThat(cluster.await(count(db, "a", DISK))).isOne();
+        assertThat(cluster.await(db.tables().schemaAsync()).nextId()).isGreaterThan(firstUnusedId);
+    }
+
+    @Test
+    void theEpochOfAFounderFromBeforeTheGrowthStaysBelowTheClusters() {
+        startAndTakeSnapshots(1);
+        SimulatedNode founder = all.getFirst();
+        while (cluster.nodes().size() < 3) {
+            cluster.addJoiner(cluster.nodes()).start();
+        }
+        all = cluster.nodes();
+        cluster.await(cluster.changeSeats(founder, all));
+        restartAll(SimulatedNode::kill);
+        restartAll(SimulatedNode::kill);
+        long present = epoch();
+        cluster.isolate(List.of(founder));
+        all = List.of(founder);
+
+        bootFromTheSnapshots();
+
+        assertThat(epoch()).isLessThan(present);
+    }
+
+    private void startAndTakeSnapshots(int seats) {
+        cluster = SimulatedCluster.start(1, seats);
+        all = cluster.nodes();
+        db = connectAndCreateTables(cluster);
+        cluster.await(increment(db, "a", DISK));
+        cluster.runFor(SECOND);
+        snapshots = all.stream().map(OldCopies::take).toList();
+    }
+
+    private void bootFromTheSnapshots() {
+        all.forEach(SimulatedNode::cutPower);
+        snapshots.forEach(Runnable::run);
+        restartAll(_ -> {});
+    }
+
+    private void restartAll(Consumer<SimulatedNode> end) {
+        all.forEach(end);
+        cluster.runFor(3 * SECOND);
+        all.forEach(SimulatedNode::start);
+        cluster.awaitReady(all);
+    }
+
+    private long epoch() {
+        return all.getFirst().node().cluster().status().epoch();
+    }
+}
