@@ -51,10 +51,12 @@ final class Neighbours {
     }
 
     private static long countOpen(List<String> addresses) {
-        return addresses.stream()
-                .map(BY_ADDRESS::get)
-                .filter(node -> node != null && !node.verdict.isGiven())
-                .count();
+        return addresses.stream().filter(Neighbours::isOpenAt).count();
+    }
+
+    static boolean isOpenAt(String address) {
+        Neighbours node = BY_ADDRESS.get(address);
+        return node != null && !node.verdict.isGiven();
     }
 
     /** The last of a cluster's nodes to be closed also waits for those that linger. */

@@ -101,7 +101,7 @@ public final class TwinlogServer implements AutoCloseable {
             }
             if (verdict.awaitWhetherPlanned()) {
                 closeClients();
-                server.askToLeave(verdict::noteSpare);
+                server.askToLeave(verdict::noteSpare, Neighbours::isOpenAt);
                 while (verdict.stillWaitsAfter(LINGER_AFTER_MILLIS)) {
                     var _ = server.status().thenAccept(this::lingerIfStuck);
                 }

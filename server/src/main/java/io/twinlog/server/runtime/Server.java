@@ -40,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -173,6 +174,11 @@ public final class Server implements NodeHandle, AutoCloseable {
     /** Calls back on the loop once {@link #leave} would not lose the memory tables. Until then the node serves on. */
     public void askToLeave(Runnable mayGo) {
         loop.execute(() -> node.cluster().awaitTurnToStop(mayGo));
+    }
+
+    /** The same, for a node that knows at which addresses others in its JVM are open. */
+    public void askToLeave(Runnable mayGo, Predicate<String> openAt) {
+        loop.execute(() -> node.cluster().awaitTurnToStop(mayGo, openAt));
     }
 
     /**

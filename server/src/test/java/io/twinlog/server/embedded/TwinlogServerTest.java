@@ -244,6 +244,20 @@ class TwinlogServerTest {
     }
 
     @Test
+    void theLastOldNodeWaitsForOneThatHasJustBeenStarted() throws Exception {
+        startCluster(3);
+        connect(2).put("rows", with("id", 1));
+        closeInTime(0);
+        closeInTime(1);
+        nodes.set(0, TwinlogServer.start(settings.get(0)));
+        nodes.get(2).close();
+
+        nodes.set(1, TwinlogServer.start(settings.get(1)));
+        nodes.get(1).awaitReady(PATIENCE);
+        assertThat(connect(1).get("rows", with("id", 1))).isPresent();
+    }
+
+    @Test
     void aKillOfTheLastOpenNodeLeavesNoClosedOneRunning() throws Exception {
         startCluster(3);
         closeInTime(0);

@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -177,9 +178,14 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     /** Calls back once this node can stop without losing the memory tables, which may be never. Then it must stop. */
     public void awaitTurnToStop(Runnable mayGo) {
+        awaitTurnToStop(mayGo, _ -> false);
+    }
+
+    /** @param staysAt whether a node at an address is known to run with no wish to stop, even if it is not heard yet */
+    public void awaitTurnToStop(Runnable mayGo, Predicate<String> staysAt) {
         if (halted == null && participant instanceof SeatedNode node) {
             afterHalt = mayGo;
-            node.awaitTurnToStop(mayGo);
+            node.awaitTurnToStop(mayGo, staysAt);
         } else {
             mayGo.run();
         }

@@ -41,6 +41,7 @@ import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Configuration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -129,12 +130,14 @@ final class SeatedNode implements Participant {
         }
     }
 
-    void awaitTurnToStop(Runnable mayGo) {
-        stopGuard.wish(() -> {
-            stopping = true;
-            parkUnlessSpare();
-            mayGo.run();
-        });
+    void awaitTurnToStop(Runnable mayGo, Predicate<String> staysAt) {
+        stopGuard.wish(
+                () -> {
+                    stopping = true;
+                    parkUnlessSpare();
+                    mayGo.run();
+                },
+                staysAt);
     }
 
     private void parkUnlessSpare() {

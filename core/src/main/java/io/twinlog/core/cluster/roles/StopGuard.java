@@ -36,6 +36,7 @@ final class StopGuard {
     private Departure departure = Departure.NONE;
     private long changedAt;
     private @Nullable Runnable mayGo;
+    private Predicate<String> staysAt = _ -> false;
     private List<String> loggedAbsent = List.of();
 
     StopGuard(Context context, Peers peers, Members members, DeathWatch deathWatch) {
@@ -68,7 +69,8 @@ final class StopGuard {
     }
 
     /** The action must make the node say that it is stopping, before it sends another report. */
-    void wish(Runnable whenSpare) {
+    void wish(Runnable whenSpare, Predicate<String> staysAt) {
+        this.staysAt = staysAt;
         mayGo = whenSpare;
         announce(Departure.WISHED);
     }
@@ -155,6 +157,7 @@ final class StopGuard {
             return true;
         }
         return known.stream().filter(this::mayBeRunning).allMatch(StopGuard::isToStop)
+                && peers.seated().stream().noneMatch(peer -> staysAt.test(context.addressOf(peer.seat)))
                 && withThisNodeAMajority(
                         peer -> peer.heard() && peer.report().departure() != Departure.NONE && holdsTables(peer));
     }
