@@ -2,6 +2,18 @@
 
 An independent check of each promise against what clients sent and got back while real nodes failed.
 
+## Release 0.5.0
+
+### Every fault scenario
+
+The 56 scenarios of `twinlog faults all` ran on 4bee7854, at their own rates, on nine nodes. To save time they ran as three clusters side by side on 32 cores, which is a third of the room that the runner assumes.
+The waves made 166.5 million transactions with no wrong answer, the three histories had no anomaly, and `verify` found the nodes alike. Two scenarios failed on time.
+
+| scenario | beside two other clusters | then once more, alone |
+| --- | --- | --- |
+| `rejecting-firewall`, which allows no commit for 26.5 s | 5 calls passed their 30 s while the backlog drained | Passed |
+| `new-addresses`, which gives a node 20 s to be ready | 21.2 s. The two slowest began to copy the memory tables after 6 and 8 s, and the copies took 15 and 13 s | Passed, in 5.5 s |
+
 ## Release 0.4.0
 
 The code checked in full is `082acf45`. **No run gave a wrong answer or lost data, and no node passed its 2 GiB.**
