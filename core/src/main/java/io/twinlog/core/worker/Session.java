@@ -240,7 +240,7 @@ public final class Session {
 
     /** Sends the latest schema unasked, now or when there is room. Several changes may then come as one. */
     void offerSchema() {
-        Schema schema = place.schema();
+        Schema schema = worker.announcedSchema();
         if (version == 0 || !outbox.lacks(schema)) {
             return;
         }

@@ -4,6 +4,7 @@ import io.twinlog.core.callers.FairQueue;
 import io.twinlog.core.callers.HeapMeter;
 import io.twinlog.core.port.Authenticator;
 import io.twinlog.core.port.Outlet;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.wire.EncodedCall;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ public final class Worker {
     private final List<Intake> inTurn = new ArrayList<>();
 
     private final ArrayDeque<Call> spareCalls = new ArrayDeque<>();
+    private Schema announcedSchema = Schema.EMPTY;
     private long attendAtNanos = Long.MAX_VALUE;
     private long restUntilNanos;
     private volatile int parkedCount;
@@ -85,7 +87,16 @@ public final class Worker {
 
     /** Runs from the loop. */
     public void onSchemaChanged() {
-        execute(() -> List.copyOf(sessions).forEach(Session::offerSchema));
+        Schema committed = place.schema();
+        execute(() -> {
+            announcedSchema = committed;
+            List.copyOf(sessions).forEach(Session::offerSchema);
+        });
+    }
+
+    /** The latest that may be sent unasked. Answers from before any later one may still be among this worker's tasks. */
+    Schema announcedSchema() {
+        return announcedSchema;
     }
 
     /** Runs from the loop. */

@@ -1,0 +1,133 @@
+package io.twinlog.core.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.callers.Budget;
+import io.twinlog.core.callers.ClientConnection;
+import io.twinlog.core.commit.Counters;
+import io.twinlog.core.commit.Gate;
+import io.twinlog.core.disk.DiskReader;
+import io.twinlog.core.disk.DiskRows;
+import io.twinlog.core.disk.Found;
+import io.twinlog.core.disk.Wanted;
+import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.core.port.Clock;
+import io.twinlog.core.port.HeapGauge;
+import io.twinlog.core.port.Threads;
+import io.twinlog.core.state.MemoryState;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.wire.Wire;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A client names an answer's columns by the last schema that it was sent. The test is the loop, and its worker is late. */
+class SchemaOrderTest implements Threads, Clock, Desk {
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final Gate gate = new Gate(this, this);
+
+    @AutoClose
+    private final DiskRows rows = new DiskRows(gate, 1, 1 << 10, 1 << 10);
+
+    private final Budget budget = new Budget(this, EngineSettings.DEFAULT.pendingBytes());
+    private final Workplace place = new Workplace(this, HeapGauge.NONE, this, gate, budget, rows, new Counters());
+    private final Worker worker = new Worker(0, place, this);
+    private final List<String> heard = new ArrayList<>();
+    private ClientConnection connection;
+
+    @Test
+    void noSchemaOvertakesAnAnswerFromBeforeIt() {
+        announce(1);
+        var _ = new LocalCaller(worker, this::hear);
+        catchUp();
+
+        announce(2);
+        connection.send(new Reply.Done(1, 1, 1, new byte[0]));
+        announce(3);
+        catchUp();
+        assertThat(heard).containsExactly("schema 1", "schema 2", "answer", "schema 3");
+    }
+
+    private void announce(long revision) {
+        place.setSchema(new Schema(revision, Schema.FIRST_TABLE_ID, List.of()));
+        worker.onSchemaChanged();
+    }
+
+    private void catchUp() {
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+            worker.replies.flush();
+        }
+    }
+
+    private void hear(Reply reply) {
+        switch (reply) {
+            case Reply.SchemaChanged whole ->
+                heard.add("schema " + whole.schema().revision());
+            case Reply.SchemaEdited edited ->
+                heard.add("schema " + edited.edit().revision());
+            case Reply.Done _ -> heard.add("answer");
+            default -> {}
+        }
+    }
+
+    @Override
+    public void onRequest(ClientConnection from, Request hello) {
+        connection = from;
+        from.send(new Reply.Welcome(Wire.HIGHEST_VERSION, 1, from.principal(), List.of()));
+    }
+
+    @Override
+    public boolean onCall(ClientConnection from, HandedCall call) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void onClosed(ClientConnection closed) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void fetch(List<Wanted> wanted, DiskReader.Asker asker, Consumer<List<Found>> done) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void whenCurrent(MemoryState memory, Runnable action) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public int workers() {
+        return 1;
+    }
+
+    @Override
+    public void onLoop(Runnable task) {
+        tasks.add(task);
+    }
+
+    @Override
+    public void onWorker(int number, Runnable task) {
+        tasks.add(task);
+    }
+
+    @Override
+    public void awaitWorkers(int times) {}
+
+    @Override
+    public long nowNanos() {
+        return 0;
+    }
+
+    @Override
+    public long wallMillis() {
+        return 0;
+    }
+}
