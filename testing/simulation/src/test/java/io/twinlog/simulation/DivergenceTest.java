@@ -12,6 +12,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
@@ -201,6 +202,26 @@ class DivergenceTest {
         absent.forEach(SimulatedNode::start);
         cluster.awaitReady(cluster.nodes());
         assertThat(victim.tableDisk().rows().get(row.getKey())).isEqualTo(right);
+    }
+
+    @Test
+    @KnownBug(journal = "old-verdicts-take-restored-disks", failsWith = "the seats after the restore")
+    void oldVerdictsLeaveTheDisksOfARestoredMajority() {
+        List<SimulatedNode> restored = cluster.nodesExcept(List.of(cluster.awaitLeader(), replica));
+        List<Runnable> snapshots = restored.stream().map(OldCopies::take).toList();
+        for (SimulatedNode victim : restored) {
+            Map.Entry<byte[], byte[]> row = lastDiskRow(victim, table(DISK).id());
+            victim.tableDisk().tamper(row.getKey(), changed(row.getValue()));
+            expectOnlyDiffering(cluster.verify(), victim);
+            cluster.runFor(2 * SECOND);
+            cluster.awaitReady(cluster.nodes());
+        }
+        restored.forEach(SimulatedNode::kill);
+        snapshots.forEach(Runnable::run);
+        restored.forEach(OldCopies::startRestored);
+        cluster.runFor(30 * SECOND);
+
+        assertThat(restored).as("the seats after the restore").allMatch(SimulatedNode::ready);
     }
 
     private void pauseBeforeItsVerdict(SimulatedNode victim) {
