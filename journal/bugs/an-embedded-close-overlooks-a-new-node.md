@@ -10,6 +10,9 @@
 
 **Test.** `TwinlogServerTest.theLastOldNodeWaitsForOneThatHasJustBeenStarted`.
 
+**The fix's own bug.** An independent test reversed the names. Two closed nodes then wanted one turn, the earlier name took it, and the `start` of the other waited for ever.
+A node now asks for its turn only after those that lingered before it. `TwinlogServerTest.closedNodesGoInTheOrderOfTheirClosesWhateverTheirNames` shows it.
+
 **Cost.** Such a `close()` waits for the new node to rejoin, or returns after 2 s and leaves its node serving.
 
 A node in another process is known only once it is heard. So wait until it is ready before you stop the next, as a rolling restart does.

@@ -78,11 +78,19 @@ final class Neighbours {
 
     /** The nodes of this one's cluster that linger, if none of its nodes is open. */
     private List<Neighbours> leftLingering() {
-        return BY_ADDRESS.values().stream()
-                .filter(node -> {
-                    List<String> seats = node.lingering.getNow(List.of());
-                    return seats.contains(address) && countOpen(seats) == 0;
-                })
+        return lingeringInOurCluster().stream()
+                .filter(node -> countOpen(node.lingering.join()) == 0)
                 .toList();
+    }
+
+    List<Neighbours> lingeringInOurCluster() {
+        return BY_ADDRESS.values().stream()
+                .filter(node -> node.lingering.getNow(List.of()).contains(address))
+                .toList();
+    }
+
+    /** Such a node has the next turn to go, since a program that restarts its nodes in order starts it again first. */
+    boolean waitsForAnOpenNode() {
+        return verdict.waits() && countOpen(lingering.getNow(List.of())) > 0;
     }
 }

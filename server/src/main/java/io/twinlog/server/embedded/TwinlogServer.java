@@ -19,6 +19,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -101,10 +102,10 @@ public final class TwinlogServer implements AutoCloseable {
             }
             if (verdict.awaitWhetherPlanned()) {
                 closeClients();
+                List<Neighbours> ahead = neighbours.lingeringInOurCluster();
+                waitWhile(server, () -> ahead.stream().anyMatch(Neighbours::waitsForAnOpenNode));
                 server.askToLeave(verdict::noteSpare, Neighbours::isOpenAt);
-                while (verdict.stillWaitsAfter(LINGER_AFTER_MILLIS)) {
-                    var _ = server.status().thenAccept(this::lingerIfStuck);
-                }
+                waitWhile(server, () -> true);
                 if (verdict.awaitWhetherPlanned()) {
                     server.leave();
                 }
@@ -121,6 +122,13 @@ public final class TwinlogServer implements AutoCloseable {
             teardown.close(clientsThread);
             teardown.close(freedMemory);
             teardown.close(news);
+        }
+    }
+
+    /** Also ends when the node is spare, or is killed. */
+    private void waitWhile(Server server, BooleanSupplier condition) {
+        while (condition.getAsBoolean() && verdict.stillWaitsAfter(LINGER_AFTER_MILLIS)) {
+            var _ = server.status().thenAccept(this::lingerIfStuck);
         }
     }
 

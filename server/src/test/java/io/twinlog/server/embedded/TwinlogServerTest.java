@@ -258,6 +258,17 @@ class TwinlogServerTest {
     }
 
     @Test
+    void closedNodesGoInTheOrderOfTheirClosesWhateverTheirNames() throws Exception {
+        startCluster(3);
+        closeInTime(2);
+        closeInTime(1);
+        nodes.set(2, TwinlogServer.start(settings.get(2)));
+        nodes.getFirst().close();
+
+        assertThat(nodes.get(1).ended()).succeedsWithin(PATIENCE);
+    }
+
+    @Test
     void aKillOfTheLastOpenNodeLeavesNoClosedOneRunning() throws Exception {
         startCluster(3);
         closeInTime(0);
