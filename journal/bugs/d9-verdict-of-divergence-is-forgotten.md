@@ -5,6 +5,6 @@
   if it rebooted while both stores refused writes, or if it or the lock manager restarted before it had fetched its verdict.
 - **Cause.** Only the node itself kept the verdict, and giving up takes several writes.
 - **Fix.** The node notes its disk's id in memory and in both stores, and spoils its count of flushes. The other seats remember it too, as a sighting that no log can match (`Sighting.OUTVOTED`).
-  Both the node and the lock manager start that sighting, and each seat flushes it. A disk that starts against it is barred, and one that is in use is convicted.
+  Both the node and the lock manager start that sighting, and each seat flushes it. A disk that starts against it [gives up its vote](seats-lost-pardons-an-outvoted-disk.md), and one that is in use is convicted.
 - **Tests.** In `FailingDisksTest`: `aDiskThatWasFoundToDifferDoesNotForgetIt` and `theOtherSeatsRememberAVerdictThatNeverReachedItsDisk`. Also `DivergenceTest.aNodeThatMissesItsVerdictIsRebuiltAllTheSame`.
 - **Cost.** No new format. Below feature level 4 the lock manager starts no such sighting, since a running node of 0.4.0 would keep the rows that it had cached.
