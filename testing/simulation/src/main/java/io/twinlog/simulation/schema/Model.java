@@ -54,6 +54,11 @@ final class Model {
         return hadDuplicates || (wereFullInBuild && !onDisk && !ready);
     }
 
+    /** A schema hides why a build failed, and the refusal of a scan by the index says it. */
+    boolean mayHaveFailedAs(String refusal) {
+        return hadDuplicates || (mayHaveFailed() && refusal.contains("the memory tables are at their limit"));
+    }
+
     /** Says whether the memory tables were nearly full during the calls that are replayed next, or since those before. */
     void noteFullness(boolean full) {
         wereFull = full;
@@ -110,17 +115,7 @@ final class Model {
         indexed = unique = ready = hadDuplicates = wereFullInBuild = false;
     }
 
-    void sawIndex(@Nullable Index index) {
-        if (index != null && index.state() == Index.State.FAILED && !hadDuplicates) {
-            expect(
-                    index.problem().contains("the memory tables are at their limit"),
-                    true,
-                    "whether a build without duplicates failed for lack of room: " + index.problem());
-        }
-        sawState(index == null ? null : index.state());
-    }
-
-    void sawState(Index.@Nullable State state) {
+    void sawIndex(Index.@Nullable State state) {
         expect(state != null, indexed, "whether the index exists");
         expect(ready && state != Index.State.READY, false, "whether a ready index went back");
         if (state == Index.State.FAILED) {

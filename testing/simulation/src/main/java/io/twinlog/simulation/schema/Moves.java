@@ -185,7 +185,7 @@ final class Moves {
                             .toList();
                     expect(listed, model.range(Long.MIN_VALUE, Long.MAX_VALUE), "the rows of the table");
                     if (entries != null) {
-                        model.sawState(Index.State.READY);
+                        model.sawIndex(Index.State.READY);
                         expect(items(result.page(entries)), model.byTag(), "the rows of the index");
                     }
                 })));
@@ -223,7 +223,8 @@ final class Moves {
             expect(found.isPresent(), model.exists(), "whether the schema has the table");
             // A reset that came before this answer shows in no version yet.
             model.enter(db.epoch());
-            model.sawIndex(found.flatMap(one -> one.index(INDEX)).orElse(null));
+            model.sawIndex(
+                    found.flatMap(one -> one.index(INDEX)).map(Index::state).orElse(null));
         });
     }
 

@@ -215,7 +215,11 @@ public final class SchemaChurn {
         return switch (code) {
             case NO_SUCH_TABLE -> !model.exists();
             case NO_SUCH_COLUMN -> model.exists() && !model.hasExtra();
-            case NO_SUCH_INDEX -> model.exists() && (!model.indexed() || model.mayHaveFailed());
+            case NO_SUCH_INDEX ->
+                model.exists()
+                        && (!model.indexed()
+                                || model.mayHaveFailedAs(
+                                        String.valueOf(error(move).getMessage())));
             case INDEX_NOT_READY -> model.mayBeUnready();
             case UNIQUE_VIOLATION -> move.puts().stream().anyMatch(model::wouldBreakUniqueness);
             default -> code.retryable();
