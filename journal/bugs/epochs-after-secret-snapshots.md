@@ -23,4 +23,5 @@
 **Why fewer seats do not skip.** One rebooted seat may be a [founder from before the growth](h10-folder-from-before-the-cluster-grew.md), and cannot know. If it skipped, it would outrank the cluster that still runs, and clients that now refuse it would take its old rows.
 `theEpochOfAFounderFromBeforeTheGrowthStaysBelowTheClusters` keeps that. Three former seats that all go back beside their cluster do have this effect.
 
-**Limits.** The clocks must not go back. The revision must be below the new epoch in both histories, which fails only if the schema changed more often than the epoch counts seconds. Revoked tokens come back, since nothing shows that a revocation was lost.
+**Limits.** The clocks must not go back. The revision must be below the new epoch in both histories, which fails only if the schema changed more often than the epoch counts seconds.
+Revoked tokens come back. The seats have the state of a cluster that only lost power, whose tokens must work. `RevokedTokensTest.snapshotsThatBootInSecretReviveNoToken` is expected to fail.

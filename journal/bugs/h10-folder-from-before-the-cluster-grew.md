@@ -11,7 +11,7 @@ When the others returned, it fed them its history, and they gave up their votes 
 Nothing that is written during the growth can help, since the snapshot is older. It could only wait for an operator in both runs, that is, after every reboot of every cluster of one seat.
 The same holds if all the seats of a larger cluster go back together.
 
-**What is fixed.** If its settings list the new seats, the node [waits for them](h7-folder-of-a-smaller-cluster.md). Once it hears any of them, it [gives way](h10-two-histories-meet.md), and the others keep their votes and their commits.
+**What is fixed.** If its settings list the new seats, the node [waits for them](h7-folder-of-a-smaller-cluster.md), also [among other old copies](restored-founders-ignore-listed-seats.md). Once it hears any of them, it [gives way](h10-two-histories-meet.md), and the others keep their votes and their commits.
 If the two logs are too far apart to be compared, a founder that votes alone still gives way to a fellow voter that it has never seen.
 
 **Tests.** `VouchingTest.aFounderThatServedAloneGivesWayToTheClusterThatGrew`, and `ForksTest`. `aFounderFromBeforeTheGrowthDoesNotServeAlone` is expected to fail.

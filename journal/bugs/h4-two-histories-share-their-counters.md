@@ -23,6 +23,7 @@ An era [raises the level](h6-folders-from-before-level-4.md) if it must, so `sea
 
 **What is left.** No era begins while a running seat cannot follow level 4. A node of 0.4.0 skips a roster whose revision jumps, and as the leader would not reset for an era, and its code cannot be changed.
 Upgraded nodes then take the next epoch from the clock, and [raise the schema's revision](epochs-after-secret-snapshots.md) to it, as `RestoredInAnUpgradeTest.aRunningClientForgetsTheSchemaThoughTheSeatsAreHeldToTheOldLevel` shows.
-That helps only if one of them leads. Terms and the roster's revision do not jump, and no token is held.
+That helps only if one of them leads. Terms and the roster's revision do not jump, and no token is held, since a node of 0.4.0 knows no hold and the cluster may go back to that release.
+`RevokedTokensTest.foldersThatArePutBackAtTheOldLevelReviveNoToken` is expected to fail.
 
 If the lost history had begun an era of its own, [only the clocks](h3-one-slow-clock-after-a-restore.md) rank the two.

@@ -98,6 +98,84 @@ class OldMachinesTest {
         assertThat(present).allMatch(node -> node.logDisk().kept().isEmpty() == intact.contains(node));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void restoredFoundersWaitForTheSeatsThatOnlyTheirSettingsKnow(boolean declared) {
+        start(1, 3);
+        List<SimulatedNode> founders = cluster.nodes();
+        List<Runnable> snapshots = founders.stream().map(OldCopies::take).toList();
+        growToFiveAndListThemAll();
+        cluster.await(increment(cluster.connect(), "a", DISK));
+        cluster.runFor(SECOND);
+        cluster.nodes().forEach(SimulatedNode::cutPower);
+        snapshots.forEach(Runnable::run);
+
+        founders.forEach(declared ? OldCopies::startRestored : SimulatedNode::start);
+        cluster.runFor(10 * SECOND);
+
+        assertThat(founders.getFirst().node().cluster().status().awaitedSeats()).containsExactly("n4", "n5");
+        cluster.nodes().forEach(SimulatedNode::start);
+        cluster.runFor(10 * SECOND);
+        if (!declared) {
+            // The later disks have exposed them.
+            founders.forEach(SimulatedNode::kill);
+            founders.forEach(OldCopies::startRestored);
+        }
+        cluster.awaitReady(cluster.nodes());
+        assertThat(read("a", DISK)).isEqualTo(2);
+    }
+
+    @Test
+    void aPowerCutBringsNoWaitForRemovedSeatsThatAreStillListed() {
+        start(1, 3);
+        List<SimulatedNode> founders = cluster.nodes();
+        growToFiveAndListThemAll();
+        cluster.await(cluster.changeSeats(founders.getFirst(), founders));
+        cluster.runFor(2 * SECOND);
+        cluster.nodes().forEach(SimulatedNode::cutPower);
+
+        founders.forEach(SimulatedNode::start);
+
+        cluster.awaitReady(founders);
+        assertThat(read("a", DISK)).isOne();
+    }
+
+    @Test
+    void aWaitForListedSeatsThatWereNeverAddedEndsOnTheOperatorsWord() {
+        start(1, 3);
+        List<SimulatedNode> founders = cluster.nodes();
+        SimulatedNode planned = cluster.addJoiner(founders);
+        listAllNodesAsSeats();
+        founders.forEach(SimulatedNode::cutPower);
+        founders.forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(cluster.await(cluster.declareLost(founders.getFirst(), List.of(planned)))
+                        .done())
+                .isTrue();
+
+        cluster.awaitReady(founders);
+        assertThat(read("a", DISK)).isOne();
+    }
+
+    private void growToFiveAndListThemAll() {
+        while (cluster.nodes().size() < 5) {
+            cluster.addJoiner(cluster.nodes()).start();
+        }
+        cluster.await(cluster.changeSeats(cluster.nodes().getFirst(), cluster.nodes()));
+        cluster.awaitReady(cluster.nodes());
+        cluster.runFor(2 * SECOND);
+        listAllNodesAsSeats();
+    }
+
+    private void listAllNodesAsSeats() {
+        for (SimulatedNode node : cluster.nodes()) {
+            node.setSettings(new NodeSettings(
+                    node.settings().cluster().withSeats(SimulatedCluster.seats(cluster.nodes())),
+                    EngineSettings.DEFAULT));
+        }
+    }
+
     @Test
     void aLostSeatRejoinsThoughTheSeatsChangedBackToTheFirstOnes() {
         Sizes flushingEachEntry = new Sizes(1 << 20, 1 << 16, 1 << 20, 1 << 20, 1, 1 << 20);

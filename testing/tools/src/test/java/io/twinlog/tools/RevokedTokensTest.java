@@ -11,6 +11,7 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.disk.RestoreMark;
+import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.Failure;
@@ -31,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,7 +52,12 @@ class RevokedTokensTest {
 
     @BeforeEach
     void start() {
-        cluster = SimulatedCluster.start(1, 3);
+        startAt(FeatureLevel.HIGHEST);
+    }
+
+    private void startAt(int level) {
+        cluster = SimulatedCluster.start(
+                1, 3, node -> new NodeSettings(node.withHighestLevel(level), EngineSettings.DEFAULT));
         seats = List.copyOf(cluster.nodes());
         replica = cluster.addReplica();
         replica.start();
@@ -150,6 +157,32 @@ class RevokedTokensTest {
         delete("leaked");
         delete("/era-" + cluster.awaitLeader().node().cluster().status().epoch());
         cluster.await("tokens work again", () -> cluster.nodes().stream().allMatch(node -> takes(node, "good")));
+    }
+
+    @Test
+    @KnownBug(journal = "epochs-after-secret-snapshots", failsWith = "the token after the snapshots")
+    void snapshotsThatBootInSecretReviveNoToken() {
+        revokeAndBootFromSnapshots(SimulatedNode::start);
+    }
+
+    @Test
+    @KnownBug(journal = "h4-two-histories-share-their-counters", failsWith = "the token after the snapshots")
+    void foldersThatArePutBackAtTheOldLevelReviveNoToken() {
+        cluster.close();
+        startAt(FeatureLevel.RELEASE_0_4);
+        revokeAndBootFromSnapshots(OldCopies::startRestored);
+    }
+
+    private void revokeAndBootFromSnapshots(Consumer<SimulatedNode> start) {
+        List<Runnable> snapshots = seats.stream().map(OldCopies::take).toList();
+        delete("leaked");
+        seats.forEach(SimulatedNode::cutPower);
+        snapshots.forEach(Runnable::run);
+        seats.forEach(start.andThen(this::followCredentials));
+        cluster.awaitReady(seats);
+        cluster.runFor(SECOND);
+
+        assertThat(seats).as("the token after the snapshots").noneMatch(node -> takes(node, "leaked"));
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.twinlog.raft.Position;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,8 @@ final class BootCheck {
      * smaller cluster, or of this one before it grew, and only those seats can tell.
      */
     final boolean amongStrangers;
+    /** The seats in the settings that have never taken part, as far as this folder knows. They may have been added since. */
+    final List<String> strangers;
 
     private final Context context;
     private final Peers peers;
@@ -44,11 +47,18 @@ final class BootCheck {
                         Objects.requireNonNull(booted.charter()).seats().stream()
                                 .map(Seat::name),
                         voters.members().stream().map(Member::seat),
-                        sightings.stream().map(seen -> seen.disk().seat()))
+                        sightings.stream()
+                                .filter(seen -> seen.acknowledged() > 0)
+                                .map(seen -> seen.disk().seat()))
                 .flatMap(seats -> seats)
                 .toList();
+        this.strangers = Seat.names(context.settings.seats()).stream()
+                .filter(seat -> !known.contains(seat))
+                .toList();
+        Predicate<String> heardOf = seat -> known.contains(seat)
+                || sightings.stream().anyMatch(seen -> seen.disk().seat().equals(seat));
         this.amongStrangers =
-                voters.contains(disk) && !Roster.first(context.settings.seats()).hasMajority(known::contains);
+                voters.contains(disk) && !Roster.first(context.settings.seats()).hasMajority(heardOf);
     }
 
     /** Why the disk must be an old copy, or null. A node that was out of reach at the start may tell much later. */

@@ -44,6 +44,7 @@ final class Hearing {
     private final List<String> seats;
     private final Log own;
     private final boolean amongStrangers;
+    private final List<String> strangers;
     private final Predicate<Peer> knowsOurBoot;
     private final List<String> declaredLost;
     /** The peers that have read their disks, and have answered since every process that we hear was started. */
@@ -56,6 +57,7 @@ final class Hearing {
         this.seats = peers.seatsNotRemoved();
         this.own = new Log(boot.disk, log.last(), log.configuration(), trust, false);
         this.amongStrangers = boot.amongStrangers;
+        this.strangers = boot.strangers;
         this.knowsOurBoot = peer -> trust != Trust.SOUND || boot.isFlushedBy(peer);
         // A leader that has restarted may have committed, after an earlier answer, an entry that it no longer holds.
         long since = peers.heard().stream().mapToLong(Peer::firstHeardAt).reduce(boot.begunAt, Math::max);
@@ -143,22 +145,32 @@ final class Hearing {
     /** The seats that could still know more, and are not declared lost. A seat with a blank disk knows nothing. */
     List<String> unheard() {
         Configuration voters = newest(sources()).voters();
-        // With so few witnesses the cluster may have grown unknown to all of them, and only the settings can tell.
-        List<String> listed = !amongStrangers
-                        && overlapsEveryMajority(
-                                witnesses.stream().map(Peer::disk).toList(), voters.voters())
-                ? List.of()
-                : Seat.names(context.settings.seats());
         List<String> heard = answering.stream()
                 .filter(peer -> !witnesses.contains(peer) || stalled(peer) || knowsOurBoot.test(peer))
                 .map(peer -> peer.seat)
                 .toList();
-        return Stream.of(seats, voters.members().stream().map(Member::seat).toList(), listed)
+        return Stream.of(seats, voters.members().stream().map(Member::seat).toList(), listedSeatsToAsk(voters))
                 .flatMap(List::stream)
                 .filter(seat -> !seat.equals(context.name()) && !heard.contains(seat) && !declaredLost.contains(seat))
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /**
+     * The cluster may have grown unknown to every witness, if they are few or may be old copies themselves. Only the settings
+     * can tell then.
+     */
+    private List<String> listedSeatsToAsk(Configuration voters) {
+        if (amongStrangers
+                || !overlapsEveryMajority(witnesses.stream().map(Peer::disk).toList(), voters.voters())) {
+            return Seat.names(context.settings.seats());
+        }
+        List<Member> confirmed = witnesses.stream()
+                .filter(peer -> peer.report().vouching().confirmed())
+                .map(Peer::disk)
+                .toList();
+        return overlapsEveryMajority(confirmed, voters.voters()) ? List.of() : strangers;
     }
 
     /** Names the peers whose logs are ahead of ours, but whose disks cannot flush an election. */
