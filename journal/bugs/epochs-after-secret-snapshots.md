@@ -1,6 +1,6 @@
 # Epochs were used again after every machine booted from a snapshot
 
-**Fixed for three seats or more.**
+**Partly fixed, for three seats or more. Clients must still be restarted after such a boot.**
 
 **Found by** independent tests of consensus and of repairs.
 
@@ -10,11 +10,13 @@
 
 **Fix.** Nothing can tell the two apart, so every such reset allows for a snapshot.
 
-- A leader whose machine has rebooted moves the epoch on by the seconds that the last one lasted. A history from the same disks cannot have got further, unless its epochs lasted under a second.
+- A leader whose machine has rebooted moves the epoch on by the seconds that the last one lasted. A history from the same disks cannot have got further, but for the limits below.
 - The first lock manager of an epoch that has skipped numbers raises the schema's revision to it, and skips up to 1,000 table ids. It uses an ordinary commit, so this needs no feature level.
 - A replica exits if it is told of a higher epoch whose roster has no higher revision.
 
-**Tests.** `SecretSnapshotsTest`. `noEpochIsUsedAgainByOneSeat` is expected to fail.
+**Tests.** `SecretSnapshotsTest`. `noEpochIsUsedAgainByOneSeat`, `theEpochRisesPastAnEraThatTheSnapshotsMissed` and `theEpochRisesPastOneThatLastedUnderASecond` are expected to fail.
+
+**A second independent test** found two more ways, which are fixed. A node that restarted while it waited for the others no longer counted as rebooted. And an epoch's start came from the leader's clock alone, where it now comes from the middle one.
 
 **Cost.** After a power cut the epoch is a larger number. The first registration after it, or after a restore, takes two more entries.
 
@@ -23,5 +25,6 @@
 **Why fewer seats do not skip.** One rebooted seat may be a [founder from before the growth](h10-folder-from-before-the-cluster-grew.md), and cannot know. If it skipped, it would outrank the cluster that still runs, and clients that now refuse it would take its old rows.
 `theEpochOfAFounderFromBeforeTheGrowthStaysBelowTheClusters` keeps that. Three former seats that all go back beside their cluster do have this effect.
 
-**Limits.** The clocks must not go back. The revision must be below the new epoch in both histories, which fails only if the schema changed more often than the epoch counts seconds.
+**Limits.** The lost history can still be ahead if it began an era, which counts in milliseconds, if its epochs lasted under a second on average, or if both histories skip the most that is allowed, which is three years.
+No skip outranks every era and also stays below the next one. The clocks must not go back. The revision must be below the new epoch in both histories, which fails only if the schema changed more often than the epoch counts seconds.
 Revoked tokens come back. The seats have the state of a cluster that only lost power, whose tokens must work. `RevokedTokensTest.snapshotsThatBootInSecretReviveNoToken` is expected to fail.

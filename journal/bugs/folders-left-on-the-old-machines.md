@@ -11,7 +11,7 @@ A balance of 250 reads 100, and a write is acknowledged. When the cut healed, th
 
 **Fix.**
 
-- A planned stop that [may leave no majority](a-second-signal-leaves-folders-trusted.md) *parks* the count. It still exposes an old copy, but vouches for nothing, so the next start is checked as after a reboot. So a majority has a parked node if the last of them to end had a planned stop.
+- A planned stop that [may leave no majority](a-second-signal-leaves-folders-trusted.md) *parks* the count. It still exposes an old copy, but vouches for nothing, so the next start is checked as after a reboot. So a majority has a parked node if the last of them to work there had a planned stop. A node that was killed, and is then started and stopped alone, has not worked, and still counts as killed.
 - A node does not give way to a majority whose disks it [knows to be old copies](an-intact-node-forgets-that-its-rivals-are-old.md). It keeps its vote and its files, and its status and log name those seats.
 
 **Tests.** In `OldMachinesTest`: `foldersThatWereLeftAfterAPlannedStopWaitForTheOtherSeats` and `anIntactNodeKeepsItsVoteAgainstAMajorityOfOldCopies`. `foldersThatAMajorityLeftOnItsOldMachinesLoseNoCommit` is expected to fail.

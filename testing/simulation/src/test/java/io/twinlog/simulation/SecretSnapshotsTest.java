@@ -40,6 +40,73 @@ class SecretSnapshotsTest {
         expectHigherEpochs(1);
     }
 
+    @Test
+    void nodesThatRestartWhileTheyWaitForTheLastSeatStillSkip() {
+        startAndTakeSnapshots(3);
+        restartAll(SimulatedNode::kill);
+        long seen = epoch();
+        all.forEach(SimulatedNode::cutPower);
+        snapshots.forEach(Runnable::run);
+        for (SimulatedNode node : all) {
+            node.start();
+            cluster.runFor(SECOND);
+            node.kill();
+        }
+
+        restartAll(_ -> {});
+
+        assertThat(epoch()).isGreaterThan(seen);
+    }
+
+    @Test
+    void oneFastClockAtTheStartOfTheEpochDoesNotStopTheSkip() {
+        startAndTakeSnapshots(3);
+        for (SimulatedNode fast : all) {
+            fast.host().jumpWallClock(3_600_000);
+            restartAll(SimulatedNode::kill);
+            cluster.runFor(SECOND);
+            snapshots = all.stream().map(OldCopies::take).toList();
+            restartAll(SimulatedNode::kill);
+            long seen = epoch();
+
+            bootFromTheSnapshots();
+
+            assertThat(epoch()).isGreaterThan(seen);
+            fast.host().jumpWallClock(-3_600_000);
+        }
+    }
+
+    @Test
+    @KnownBug(journal = "epochs-after-secret-snapshots", failsWith = "the epoch after the era")
+    void theEpochRisesPastAnEraThatTheSnapshotsMissed() {
+        startAndTakeSnapshots(3);
+        all.forEach(SimulatedNode::kill);
+        all.forEach(OldCopies::startRestored);
+        cluster.awaitReady(all);
+        long seen = epoch();
+
+        bootFromTheSnapshots();
+
+        assertThat(epoch()).as("the epoch after the era").isGreaterThan(seen);
+    }
+
+    @Test
+    @KnownBug(journal = "epochs-after-secret-snapshots", failsWith = "the epoch after the brief one")
+    void theEpochRisesPastOneThatLastedUnderASecond() {
+        startAndTakeSnapshots(3);
+        all.forEach(SimulatedNode::kill);
+        all.forEach(SimulatedNode::start);
+        cluster.awaitReady(all);
+        long seen = epoch();
+
+        all.forEach(SimulatedNode::cutPower);
+        snapshots.forEach(Runnable::run);
+        all.forEach(SimulatedNode::start);
+
+        cluster.awaitReady(all);
+        assertThat(epoch()).as("the epoch after the brief one").isGreaterThan(seen);
+    }
+
     private void expectHigherEpochs(int seats) {
         startAndTakeSnapshots(seats);
         restartAll(SimulatedNode::kill);

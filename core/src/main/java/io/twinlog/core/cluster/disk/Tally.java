@@ -125,10 +125,10 @@ final class Tally {
             highestEpoch = new BigInteger(1, kept, kept.length - EPOCH_BYTES, EPOCH_BYTES).longValueExact();
         }
         epochAtStart = highestEpoch;
-        emptyAtStart = kept.length == 0;
+        emptyAtStart = Count.read(kept).allMatch(count -> count.bootCount() == NO_BOOT);
     }
 
-    /** Whether this is the first process at this path since the machine started. */
+    /** Whether the earlier processes at this path, if there were any since the machine started, left no disk vouched for. */
     boolean emptyAtStart() {
         return emptyAtStart;
     }

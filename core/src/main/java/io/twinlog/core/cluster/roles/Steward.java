@@ -321,7 +321,7 @@ final class Steward {
         long number = Math.max(context.nextEpoch(), lowestEpoch);
         LOG.info("Proposing epoch {}, because {}", number, cause);
         Configuration voters = new Configuration(votersOf(roster.seats()), votersOf(roster.outgoing()));
-        return roster.reset(new Epoch(number, voters, context.ports.clock().wallMillis(), cause));
+        return roster.reset(new Epoch(number, voters, peers.wallMillis(), cause));
     }
 
     private List<Member> votersOf(List<Seat> seats) {
