@@ -17,3 +17,5 @@ These runs had three cores of a machine whose other load varied, so they are rou
 | After | 19 s, 24 s, 30 s | 1.0 s, 0.7 s, 1.4 s |
 
 A starved broker still stalls for some seconds. In one such run clients left after under 2 s in the plugin, so they had probably spent the rest in the kernel's queue of sockets to accept.
+
+On eight shared cores, in three alternating runs each, all were in after 8 to 12 s before and 9 to 12 s after. The longest publish fell from 0.7, 1.5 and 2.1 s to 0.4, 0.6 and 0.4 s.

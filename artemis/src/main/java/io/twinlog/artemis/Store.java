@@ -22,6 +22,7 @@ final class Store implements AutoCloseable {
 
     final Logins logins;
     // These begin anew with each start of the broker, whose stop may drop the tasks that give places back.
+    final LocalIds ids = new LocalIds();
     final BacklogRoom backlogs = new BacklogRoom();
     final Intake intake = new Intake(System::nanoTime);
 

@@ -40,7 +40,6 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     private static final Cache<RemotingConnection, Store> STORES =
             Caffeine.newBuilder().weakKeys().weakValues().build();
 
-    private final LocalIds ids = new LocalIds();
     private Map<String, String> properties = Map.of();
     private @Nullable Settings settings;
     private volatile @Nullable Store store;
@@ -133,7 +132,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
         } else {
             ArtemisSide side = new ArtemisSide(server, Objects.requireNonNull(limits), mqtt, artemis);
             Turnstile turnstile = new Turnstile(
-                    open, side, ids, new HeldPackets(artemis.channel(), open.backlogs), open.intake.newTicket());
+                    open, side, open.ids, new HeldPackets(artemis.channel(), open.backlogs), open.intake.newTicket());
             artemis.pipeline().addBefore(artemis.name(), "twinlog", turnstile);
         }
     }

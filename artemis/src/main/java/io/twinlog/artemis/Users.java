@@ -68,7 +68,7 @@ final class Users {
                 .runAsync(Prepared.once(steps.toProgram()), Arguments.none())
                 .thenApply(result -> new Found(result.row(get).map(Users::read), result.version()))
                 .exceptionallyCompose(error -> TwinlogException.unwrap(error) instanceof TwinlogException failure
-                                && failure.code() == ErrorCode.TOO_LARGE
+                                && (failure.code() == ErrorCode.TOO_LARGE || failure.code() == ErrorCode.NO_SUCH_TABLE)
                         ? CompletableFuture.completedFuture(new Found(Optional.empty(), Version.ZERO))
                         : CompletableFuture.failedFuture(error));
     }

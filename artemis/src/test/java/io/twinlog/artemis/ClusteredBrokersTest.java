@@ -261,6 +261,11 @@ class ClusteredBrokersTest {
     }
 
     @Test
+    void aTableThatIsGoneHasNoUsersAndIsNoOutage() {
+        assertThat(new Users("dropped").find(db, "ada").join().user()).isEmpty();
+    }
+
+    @Test
     void anAssignedIdIsLiveOnce() throws Exception {
         BareClient first = connect(east.port, as("").protocolVersion(MqttVersion.MQTT_5));
         MqttConnAckMessage answer =

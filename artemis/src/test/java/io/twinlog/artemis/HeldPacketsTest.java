@@ -7,6 +7,7 @@ import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttQoS;
+import io.twinlog.bugs.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +37,26 @@ class HeldPacketsTest {
             run(senders);
         }
         assertThat(senders).allMatch(sender -> sender.caughtUp.isDone() && sender.sent == sender.backlog);
+    }
+
+    @Test
+    @KnownBug(journal = "backlogs-fill-a-brokers-memory", failsWith = "the bytes of first packets")
+    void largePacketsThatComeBeforeTheUserIsCheckedShareTheLimit() {
+        int bytes = 2 << 20;
+        MqttMessage large = new MqttMessage(
+                new MqttFixedHeader(MqttMessageType.PUBLISH, false, MqttQoS.AT_MOST_ONCE, false, bytes));
+        long total = 0;
+        for (int connection = 0; connection < 150; connection++) {
+            EmbeddedChannel channel = new EmbeddedChannel();
+            HeldPackets held = new HeldPackets(channel, room);
+            for (int i = 0; i < 10 && channel.config().isAutoRead(); i++) {
+                held.add(large);
+                total += bytes;
+            }
+        }
+        assertThat(total)
+                .as("the bytes of first packets")
+                .isLessThan(BacklogRoom.SHARED_BYTES + HeldPackets.MOST_BYTES);
     }
 
     private static void run(List<Sender> senders) {

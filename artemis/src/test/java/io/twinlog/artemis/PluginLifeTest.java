@@ -3,9 +3,11 @@ package io.twinlog.artemis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.launcher.FreePorts;
+import io.twinlog.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.activemq.artemis.core.config.Configuration;
 import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
@@ -18,6 +20,26 @@ class PluginLifeTest {
     @Test
     void thePluginEndsWithItsBroker() throws Exception {
         assertRunsWithItsBroker(withPlugin("ending"), "ending");
+    }
+
+    @Test
+    void aPlaceThatAStopLeftTakenIsFreeAfterTheNextStart() throws Exception {
+        ActiveMQServer broker = ActiveMQServers.newActiveMQServer(withPlugin("restarted"), false);
+        CompletableFuture<Boolean> never = new CompletableFuture<>();
+        broker.start();
+        try {
+            LocalIds before = TwinlogPlugin.storeOf("restarted", null).orElseThrow().ids;
+            assertThat(before.queue("pump", null, Version.ZERO, never, never)).isPresent();
+            broker.stop();
+            broker.start();
+            assertThat(TwinlogPlugin.storeOf("restarted", null)
+                            .orElseThrow()
+                            .ids
+                            .latest("pump"))
+                    .isEmpty();
+        } finally {
+            broker.stop();
+        }
     }
 
     @Test
