@@ -101,6 +101,14 @@ class LoginsTest {
     }
 
     @Test
+    @KnownBug(journal = "a-user-replaced-in-one-transaction", failsWith = "the replaced user's roles")
+    void aUserThatOneTransactionReplacedHasNoRoles() {
+        login.follow(row, user("a later user's", true), at(1));
+        learn(user("a later user's", true), 1);
+        assertThat(login.roles()).as("the replaced user's roles").isEmpty();
+    }
+
+    @Test
     void aLateLookUpDoesNotUndoADelete() {
         long askedAt = System.nanoTime() - 1;
         login.follow(row, Optional.empty(), at(2));
