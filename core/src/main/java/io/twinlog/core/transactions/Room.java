@@ -113,11 +113,13 @@ public final class Room {
         // Otherwise a queue whose jobs are taken by keyed deletes would turn all the room into records.
         boolean makesRoom = free < beyond && growth < records.growthBytes() && growth <= SMALL_RECORD_BYTES;
         long share = Math.max(beyond, free) / (records.growthBytes() <= SMALL_RECORD_BYTES ? 1 : 2);
-        if (growth > 0 && (free < -beyond || isOvershot(store, tableBytes))) {
+        // The note of a version may go a little further, or the last records to fit would never get theirs.
+        boolean isNote = records.growthBytes() <= VERSION_NOTE_BYTES;
+        if (growth > 0 && ((!isNote && free < -beyond) || isOvershot(store, tableBytes))) {
             return true;
         }
         long left = share - records.usedBytes() - records.growthBytes();
-        return records.growthBytes() > VERSION_NOTE_BYTES
+        return !isNote
                 && !makesRoom
                 && !recordReserve.take(
                         caller,

@@ -1,0 +1,49 @@
+package io.twinlog.simulation.engine;
+
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Result;
+import io.twinlog.client.Scan;
+import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.protocol.KeyedRequests;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class FullTablesKeysTest extends EngineScenario {
+    @Override
+    EngineSettings settings() {
+        return EngineSettings.withBudgets(1 << 20, 1 << 20, 1 << 20);
+    }
+
+    @Test
+    void everyRecordThatFoundRoomGetsItsVersion() {
+        await(delete(0));
+        load(1000, (steps, number) -> steps.put(MEMORY, id(numbered(number))));
+        for (int row = 0; await(putLarge(row).handle((_, error) -> error == null)); ) {
+            row++;
+        }
+
+        for (int first = 0; first < 1000; first += 50) {
+            int from = first;
+            await(allOf(many(50, number -> delete(from + number))));
+        }
+        cluster.runFor(SECOND);
+
+        assertThat(list(Scan.of(KeyedRequests.ON_DISK.name()))).isNotEmpty();
+        assertThat(list(Scan.of(KeyedRequests.IN_MEMORY.name()))).noneMatch(record -> record.isNull("answer"));
+    }
+
+    private CompletableFuture<Result> putLarge(int row) {
+        return db.runAsync(steps(steps -> steps.put(MEMORY, id("large" + row).and("data", new byte[10_000]))));
+    }
+
+    private CompletableFuture<Result> delete(int row) {
+        return db.keyed("delete " + row, new byte[0])
+                .runAsync(
+                        steps(steps -> steps.delete(MEMORY, id(numbered(row))).quiet())
+                                .prepare(),
+                        Arguments.none());
+    }
+}
