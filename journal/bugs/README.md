@@ -4,39 +4,42 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 
 | bug | state |
 | --- | --- |
+| [A broker that was given only the seat that a restore left behind never finds the new cluster](b7-broker-knows-only-the-seat-left-behind.md) | Open |
 | [Any user can take another's client ID, and keys are not salted](b10-any-user-takes-any-id.md) | Open |
+| [One run of churn paused all commits for a second](f3-one-pause-of-a-second.md) | Open |
 | [The default memory holds 1,175 MiB of tables, and not 1,250](f4-less-room-for-tables.md) | Open |
-| [The wave leaves some answers unchecked at a reset, and passes](f5-answers-beside-an-erased-call-go-unchecked.md) | Open |
 | [In a storm of transactions, refusals come after their deadlines](f7-a-storm-of-transactions-ends-late.md) | Open |
 | [Under overload, followers fall behind and many calls are refused](f7-overload-pushes-followers-out.md) | Open |
 | [A machine that is rolled back with its memory loses commits](h10-machine-rolled-back-with-its-memory.md) | Open |
 | [With a thousand clients in one process, calls end late](j8-a-thousand-clients-end-calls-late.md) | Open |
-| [Many keyed deletes of small rows are refused when the memory tables are full](k4-keyed-deletes-of-small-rows.md) | Open |
 | [A committed HTTP write is told "unknown" when its answer has no room](k11-http-answer-without-room.md) | Open |
+| [A late answer's rows cannot be read after a failover, though nodes know their names](s9-late-names-are-not-found-after-a-failover.md) | Open |
 | [Below feature level 4, a wall clock that comes back ahead expires disk rows](t1-folders-of-0-4-have-no-time.md) | Open |
+| [Disk tables expire one after another](t4-many-tables-expire-in-turn.md) | Open |
+| [A keyed request's kept count holds a dropped column's value](x1-a-kept-count-shows-a-dropped-value.md) | Open |
 | [After a planned restart during an outage, a majority waits for every seat](a-restart-in-an-outage-waits-for-every-seat.md) | Open |
-| [A stop that is forced by a second signal leaves a majority of folders trusted](a-second-signal-leaves-folders-trusted.md) | Open |
-| [Disk commits with large results are refused where they should wait](large-results-on-their-way-are-refused.md) | Open |
-| [Nodes that differ in --silence-ms are not ready](unequal-silence-makes-nodes-unready.md) | Open |
-| [A client that sent and left lost its message at its user's limit on sessions](b2-send-and-leave-at-the-session-limit.md) | Partly fixed |
+| [A user that is deleted and inserted in one transaction keeps its roles](a-user-replaced-in-one-transaction.md) | Open |
+| [Old verdicts take the disks of a majority that was restored](old-verdicts-take-restored-disks.md) | Open |
+| [A seat that missed a change back on 0.4.0 never rejoins after an era](seats-that-changed-back-on-0-4.md) | Open |
+| [The status does not say that the credentials are held](the-status-omits-held-credentials.md) | Open |
 | [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | Partly fixed |
-| [A flush had one second, however slow the host was said to be](f3-the-limit-on-a-flush-ignores-the-silence.md) | Partly fixed |
 | [One fast clock made the next era lower](h3-one-fast-clock-lowers-the-next-era.md) | Partly fixed |
 | [One slow clock made versions fall after a restore](h3-one-slow-clock-after-a-restore.md) | Partly fixed |
 | [Two histories shared their terms and revisions](h4-two-histories-share-their-counters.md) | Partly fixed |
 | [After a power cut, a bad bit passed for a torn tail](h8-bad-bit-passes-for-a-torn-tail.md) | Partly fixed |
 | [A machine from before the cluster grew serves alone](h10-folder-from-before-the-cluster-grew.md) | Partly fixed |
 | [Many transactions of 300 reads collapsed](n18-transactions-of-300-reads-collapse.md) | Partly fixed |
-| [The rows of a lost answer could not be read after a change of the schema](s9-a-lost-answer-is-unreadable.md) | Partly fixed |
-| [Dropped columns, and kept rows of dropped tables, were in later backups](x1-dropped-values-are-in-backups.md) | Partly fixed |
+| [Disk rows expired more slowly than they were written](t4-disk-rows-expire-too-slowly.md) | Partly fixed |
 | [`revoke` reported success while a cut-off node honoured the token](x2-revoke-succeeds-past-a-cut-off-node.md) | Partly fixed |
-| [A read replica applied one history's entries on top of another's](a-replica-mixes-two-histories.md) | Partly fixed |
-| [Without link stealing, a broker's pause let a second client evict the first](c3-pause-lets-a-second-client-evict-the-first.md) | Partly fixed |
-| [A deleted user's connection got the roles of a later user of that name](c8-deleted-user-gets-a-later-users-roles.md) | Partly fixed |
+| [A torn row that held a copy of a log passed for damage](a-stored-log-passes-for-damage.md) | Partly fixed |
+| [Backlogs behind CONNECTs filled a broker's memory](backlogs-fill-a-brokers-memory.md) | Partly fixed |
 | [A node that gets SIGTERM while it starts exits with 143](early-sigterm-exits-with-143.md) | Partly fixed |
+| [Epochs were used again after every machine booted from a snapshot](epochs-after-secret-snapshots.md) | Partly fixed |
 | [Folders that a majority left on its old machines pass for current](folders-left-on-the-old-machines.md) | Partly fixed |
+| [A crowd of devices kept a busy broker working for those that had given up](b1-a-crowd-outwaits-its-own-connects.md) | Fixed |
 | [Connected clients lost messages while Twinlog was down](b1-connected-clients-depend-on-twinlog.md) | Fixed |
 | [Logins blocked the broker's threads](b1-logins-block-the-brokers-threads.md) | Fixed |
+| [A client that sent and left lost its message at its user's limit on sessions](b2-send-and-leave-at-the-session-limit.md) | Fixed |
 | [The message of a client that sent and left was lost](b2-send-and-leave.md) | Fixed |
 | [An ID that Artemis assigned was live twice](b3-assigned-id-is-live-twice.md) | Fixed |
 | [An ID whose row was deleted was live twice](b3-deleted-row-is-live-twice.md) | Fixed |
@@ -55,6 +58,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [An ID with many subscriptions could never be admitted again](b6-clean-up-too-large.md) | Fixed |
 | [An admission that committed late was never released](b6-late-admission-is-never-released.md) | Fixed |
 | [A release was given up when a column was renamed](b6-release-abandoned-after-a-rename.md) | Fixed |
+| [After a restore, a broker kept to the seat that was left behind](b7-broker-keeps-to-the-seat-left-behind.md) | Fixed |
 | [After a restore a broker refused everyone](b7-broker-refuses-all-after-a-restore.md) | Fixed |
 | [`rotate --retire --to` dropped every device](b7-rotation-drops-every-device.md) | Fixed |
 | [One deaf device stopped the tutorial broker's evictions](b8-tutorial-broker-blocks.md) | Fixed |
@@ -79,9 +83,11 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A saturated lock manager handed over for packet loss that was not there](f2-a-busy-follower-passes-for-packet-loss.md) | Fixed |
 | [The lead moved although every machine was becoming lossy](f2-spreading-loss-moves-the-lead.md) | Fixed |
 | [The crowd once took a node past its memory](f3-the-crowd-passes-its-memory.md) | Fixed |
+| [A flush had one second, however slow the host was said to be](f3-the-limit-on-a-flush-ignores-the-silence.md) | Fixed |
 | [Batched delivery sent more appends than its test first allowed](f4-a-spare-follower-gets-every-append.md) | Fixed |
 | [The test of a starved loop had been made easier](f4-a-starved-loop-was-made-later.md) | Fixed |
 | [The fault runner passed a run in which it had skipped scenarios](f5-a-run-passes-with-skipped-scenarios.md) | Fixed |
+| [The wave left some answers unchecked at a reset, and passed](f5-answers-beside-an-erased-call-go-unchecked.md) | Fixed |
 | [Four checks of the simulator excused too much](f5-checks-that-excused-too-much.md) | Fixed |
 | [The seeds lacked several faults, and guarded only feature level 2](f5-faults-that-no-seed-had.md) | Fixed |
 | [No test guarded the row cache's gate, or a bucket's second look at the directory](f5-rules-that-no-test-guarded.md) | Fixed |
@@ -109,6 +115,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [An error in a callback halted an embedded node](j4-a-callbacks-error-halts-the-embedded-node.md) | Fixed |
 | [An `onlyWhile` condition that threw stopped the whole client](j5-a-condition-that-throws.md) | Fixed |
 | [Calls hung for ever after an embedded node ended](j6-calls-hang-after-an-embedded-kill.md) | Fixed |
+| [Refusals of an old token ended watches at the next failover](j7-old-refusals-end-watches.md) | Fixed |
 | [One node's refusal ended watches and mirrors for good](j7-one-refusal-ends-a-client.md) | Fixed |
 | [A prepared write that was refused for a passing reason stayed refused](j8-a-prepared-write-stays-refused.md) | Fixed |
 | [An asynchronous transaction whose function never finished had no deadline](j8-a-transaction-has-no-deadline.md) | Fixed |
@@ -122,9 +129,12 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [The repeat of a committed keyed request was told that it was not applied](k1-repeat-fails-on-its-own-effect.md) | Fixed |
 | [A keyed HTTP request was "not applied" once its table had changed](k1-repeat-no-longer-fits-its-table.md) | Fixed |
 | [The repeat of a keyed, paged count got no answer once its index and column were dropped](k1-repeated-count-gets-no-answer.md) | Fixed |
+| [Reading a continued count in a keyed write's repeat said "not applied"](k1-repeated-count-says-not-applied.md) | Fixed |
 | [A keyed disk write ran twice, because its record was in memory](k2-record-in-memory-for-a-disk-write.md) | Fixed |
 | [A keyed disk write ran twice after a reset with fast clocks](k3-key-forgotten-after-a-reset-with-fast-clocks.md) | Fixed |
+| [Many keyed deletes of small rows were refused when the memory tables were full](k4-keyed-deletes-of-small-rows.md) | Fixed |
 | [Keyed deletes that returned their rows filled the memory tables](k4-keyed-takes-pass-the-share.md) | Fixed |
+| [In full tables, some keyed requests' records never got their version](k4-no-room-for-the-note.md) | Fixed |
 | [The notes after keyed commits passed the records' share](k4-notes-pass-the-share.md) | Fixed |
 | [One caller's keyed requests used up the share of records for all](k4-one-caller-takes-the-whole-share.md) | Fixed |
 | [One caller's keyed requests filled the memory tables for everybody](k4-records-of-keys-fill-the-tables.md) | Fixed |
@@ -192,10 +202,13 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A program from `toProgram` continued a scan in a replaced table, and committed](s6-a-bare-program-scans-a-replaced-table.md) | Fixed |
 | [A transaction that caught the error of a continued scan committed](s6-a-caught-scan-error-commits.md) | Fixed |
 | [A continued scan went on in a replaced table, and committed](s6-a-continued-scan-commits-in-a-replaced-table.md) | Fixed |
+| [A continued scan went on after a reset if its call named the present epoch](s6-a-named-epoch-overrules-the-pages.md) | Fixed |
 | [A mirror said that a row was absent after a rename](s7-a-mirror-goes-empty-after-a-rename.md) | Fixed |
 | [An HTTP watch with a prefix got 404 when it resumed after a drop](s8-a-prefix-is-read-by-the-present-schema.md) | Fixed |
 | [A watch that resumed after a drop skipped the table's last changes](s8-a-watch-skips-the-last-changes.md) | Fixed |
+| [The rows of a lost answer could not be read after a change of the schema](s9-a-lost-answer-is-unreadable.md) | Fixed |
 | [A listing went on from a lost answer in the order of another index](s9-a-lost-page-takes-a-new-index.md) | Fixed |
+| [An ordinary answer got the names of a later rename](s9-an-answer-is-overtaken-by-a-rename.md) | Fixed |
 | [A keyed request's repeated answer had later column names](s9-kept-answer-gets-later-names.md) | Fixed |
 | [A repeated answer had the newest names if its first client died at the commit](s9-kept-answer-of-a-client-that-died.md) | Fixed |
 | [A watch's old changes got the later names of their columns](s9-old-changes-get-later-names.md) | Fixed |
@@ -208,10 +221,10 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A whole imported row kept a time to live](t2-imported-row-keeps-a-time-to-live.md) | Fixed |
 | [A locked range of an index held up its table's expiry](t3-locked-index-range-stops-expiry.md) | Fixed |
 | [One locked row held up the expiry of its table, or the sweep of its lease](t3-one-locked-row-stops-expiry.md) | Fixed |
-| [Disk rows expired more slowly than they were written](t4-disk-rows-expire-too-slowly.md) | Fixed |
 | [A keyed request's kept error quoted dropped values](x1-a-kept-error-quotes-dropped-values.md) | Fixed |
 | [A writer could stop nodes with a bad record of its own key](x1-bad-record-stops-the-nodes.md) | Fixed |
 | [A dropped column's values reached later readers](x1-dropped-column-is-sent.md) | Fixed |
+| [Dropped columns, and kept rows of dropped tables, were in later backups](x1-dropped-values-are-in-backups.md) | Fixed |
 | [A kept answer outlived its table, or the right to read it](x1-kept-answer-outlives-its-rights.md) | Fixed |
 | [A node with a full disk honoured a revoked token](x2-node-that-cannot-read-the-credentials.md) | Fixed |
 | [`revoke` took a refusal of its own token for a confirmation](x2-refusal-passes-for-a-confirmation.md) | Fixed |
@@ -222,23 +235,35 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Folders that two releases restored founded one cluster with different rows](x3-two-releases-restore-one-backup.md) | Fixed |
 | [One credential with a time to live locked out all later ones](x4-expiring-credential-locks-out-later-ones.md) | Fixed |
 | [A new token went into a file that everyone could read](x5-token-in-a-file-that-everyone-can-read.md) | Fixed |
+| [A closed connection kept its place under its user's limit on sessions](a-closed-connection-keeps-its-session-place.md) | Fixed |
+| [A node that goes back to 0.4.0 counts as rebooted](a-downgrade-counts-as-a-reboot.md) | Fixed |
 | [A `seats lost` that failed later reset a healthy cluster](a-failed-order-leaves-an-era.md) | Fixed |
 | [A heap that was full for a moment left a mirror wrong for good](a-full-heap-leaves-a-mirror-wrong.md) | Fixed |
+| [After the last embedded node was killed, a closed one still ran](a-kill-leaves-closed-nodes-running.md) | Fixed |
+| [A lost seat never rejoined if the seats had changed back to the first ones](a-lost-seat-misses-a-change-back.md) | Fixed |
 | [A read ignored what its program assumed of the schema](a-read-ignores-what-it-assumes.md) | Fixed |
+| [A node that had just become ready refused good tokens](a-ready-node-refuses-a-good-token.md) | Fixed |
+| [A replica stopped for two reports that were far apart](a-replica-adds-up-old-contradictions.md) | Fixed |
+| [A read replica applied one history's entries on top of another's](a-replica-mixes-two-histories.md) | Fixed |
 | [A second `onlyWhile` dropped the first](a-second-condition-drops-the-first.md) | Fixed |
-| [A torn row that held a copy of a log passed for damage](a-stored-log-passes-for-damage.md) | Fixed |
+| [A stop that was forced by a second signal left a majority of folders trusted](a-second-signal-leaves-folders-trusted.md) | Fixed |
 | [A grant of more rights ended that credential's HTTP requests](a-wider-grant-ends-http-requests.md) | Fixed |
+| [An embedded `close()` overlooked a node that had just been started](an-embedded-close-overlooks-a-new-node.md) | Fixed |
 | [An empty reply stopped a copy of the memory tables](an-empty-reply-stops-a-copy.md) | Fixed |
 | [An era that began before the first epoch ended that epoch at once](an-era-at-the-founding-resets-twice.md) | Fixed |
 | [After a restore of folders in an upgrade, a later hand-over emptied the memory tables](an-era-under-an-old-leader.md) | Fixed |
+| [After restarts, an intact node gave way to a majority of old copies](an-intact-node-forgets-that-its-rivals-are-old.md) | Fixed |
 | [During an upgrade, a node of 0.4.0 refused the `next` of a newer node](an-old-node-refuses-a-new-page-mark.md) | Fixed |
 | [After a change of authority a broker refused everyone](authority-is-read-once.md) | Fixed |
 | [A backup waited without end on a node whose disk hung](backup-waits-on-a-hung-disk.md) | Fixed |
 | [A user with a binary key had no roles after it was deleted and added again](binary-key-has-no-roles-after-a-delete.md) | Fixed |
+| [Brokers of one JVM shared their logins across clusters](brokers-of-one-jvm-share-logins.md) | Fixed |
 | [Without link stealing, another broker refused a device that had just disconnected](c2-id-is-refused-after-a-disconnect.md) | Fixed |
+| [Without link stealing, a broker's pause let a second client evict the first](c3-pause-lets-a-second-client-evict-the-first.md) | Fixed |
 | [Without epoll, a CONNECT whose socket had closed evicted the device's next connection](c4-closed-connect-evicts-without-epoll.md) | Fixed |
 | [A colocated backup made a broker drop its devices in an outage](c5-colocated-backup-drops-devices.md) | Fixed |
 | [Clients past a user's limit on sessions evicted the owners of their IDs](c6-session-limit-evicts-owners.md) | Fixed |
+| [A deleted user's connection got the roles of a later user of that name](c8-deleted-user-gets-a-later-users-roles.md) | Fixed |
 | [A disabled user was let in over STOMP for up to a second](c9-disabled-user-is-let-in-for-a-second.md) | Fixed |
 | [`certs` signed with the key of another authority](certs-signs-with-the-wrong-key.md) | Fixed |
 | [A key of a dropped table stayed in the store's manifest](dropped-key-stays-in-the-manifest.md) | Fixed |
@@ -246,6 +271,9 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Full links carried two thirds of what they could](full-links-recover-slowly.md) | Fixed |
 | [A huge --lost-after-silence-ms stopped the lock manager](huge-lost-after-silence-stops-the-node.md) | Fixed |
 | [An ID stayed live twice while the memory tables were full](id-is-live-twice-while-tables-are-full.md) | Fixed |
+| [IDs stayed taken after a broker was stopped and started in its JVM](ids-stay-taken-after-a-brokers-restart.md) | Fixed |
+| [Disk commits with large results were refused where they should wait](large-results-on-their-way-are-refused.md) | Fixed |
+| [Late news of an earlier user failed a rightful login](late-news-fails-a-login.md) | Fixed |
 | [A founder that served alone kept its memory tables](lone-founder-keeps-its-memory-tables.md) | Fixed |
 | [mayLoseOne counted a disk that was far behind](may-lose-one-counts-a-disk-that-is-behind.md) | Fixed |
 | [A bug in the check of a request could stop the nodes](n-a-bug-in-a-check-stops-the-nodes.md) | Fixed |
@@ -268,6 +296,15 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [The plugin outlived its broker](plugin-outlives-its-broker.md) | Fixed |
 | [Two recovered folders could found one cluster](recovered-folders-found-one-cluster.md) | Fixed |
 | [A restored founder overruled the intact majority](restored-founder-overrules-the-majority.md) | Fixed |
+| [Restored founders did not wait for the seats in their settings](restored-founders-ignore-listed-seats.md) | Fixed |
 | [Watches that resumed over large deletes froze node after node](resumed-watches-freeze-a-node.md) | Fixed |
 | [A move of a seat was done and not recorded](seat-move-is-not-recorded.md) | Fixed |
 | [A move of a seat returned before its node was there](seat-move-returns-too-soon.md) | Fixed |
+| [`seats lost` failed just after a start, and was silent about the credentials](seats-lost-comes-too-early.md) | Fixed |
+| [`seats lost` put an outvoted disk back to work](seats-lost-pardons-an-outvoted-disk.md) | Fixed |
+| [Two checks of the simulator excused more than they meant to](two-excuses-were-too-wide.md) | Fixed |
+| [`verify` took the disks of a majority](two-verdicts-end-the-cluster.md) | Fixed |
+| [A node that `verify` had outvoted copied from another such node](two-wrong-nodes-copy-each-other.md) | Fixed |
+| [Nodes that differed in --silence-ms were not ready](unequal-silence-makes-nodes-unready.md) | Fixed |
+| [The users of a dropped table kept their roles](users-of-a-dropped-table-keep-their-roles.md) | Fixed |
+| [Transactions that waited to begin had no limit](waiting-transactions-have-no-limit.md) | Fixed |
