@@ -98,7 +98,7 @@ class SettingsTest {
         all.await(
                 "the founding",
                 () -> all.nodes.stream().allMatch(ToyNode::ready),
-                30 * SECOND + 10 * millis * MILLISECOND);
+                Math.max(30 * SECOND, 6 * millis * MILLISECOND));
         return all;
     }
 
