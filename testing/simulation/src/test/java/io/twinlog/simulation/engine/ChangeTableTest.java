@@ -277,12 +277,25 @@ class ChangeTableTest extends EngineScenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void norIsOneWhoseTableOrColumnsItsClientHadNotHeardOf(boolean knewTheTable) {
+        Row row = answerLostOverUnheardNames(knewTheTable, this::crowdOutFormerTables);
+        assertThatThrownBy(() -> row.value(knewTheTable ? "one" : "count")).hasMessageContaining("the call succeeded");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void suchAnAnswerIsReadRightWhileTheNodesRemember(boolean knewTheTable) {
+        Row row = answerLostOverUnheardNames(knewTheTable, () -> {});
+        assertThat(row.getLong("count")).isOne();
+        assertThat(row.isNull(knewTheTable ? "one" : "data")).isTrue();
+    }
+
+    private Row answerLostOverUnheardNames(boolean knewTheTable, Runnable beforeTheReset) {
         Twinlog other = cluster.connect();
         String table = knewTheTable ? DISK : "late";
         String first = knewTheTable ? "one" : "count";
         String second = knewTheTable ? "two" : "data";
         process().openSockets().forEach(socket -> socket.stall(300 * MILLISECOND));
-        Row row = lostAnswer(table, () -> {
+        return lostAnswer(table, () -> {
             await(
                     knewTheTable
                             ? other.tables()
@@ -292,10 +305,9 @@ class ChangeTableTest extends EngineScenario {
             await(increment(other, "a", table));
             cluster.runFor(300 * MILLISECOND);
             await(other.tables().changeAsync(table, NONE.rename(first, second).rename(second, first)));
-            crowdOutFormerTables();
+            beforeTheReset.run();
             reset();
         });
-        assertThatThrownBy(() -> row.value(first)).hasMessageContaining("the call succeeded");
     }
 
     @Test
