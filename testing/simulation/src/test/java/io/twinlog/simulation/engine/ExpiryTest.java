@@ -1,5 +1,6 @@
 package io.twinlog.simulation.engine;
 
+import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.Terms.value;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -363,6 +365,25 @@ class ExpiryTest extends EngineScenario {
         assertThat(left.getLast())
                 .as("overdue rows, earlier and later: %s", left)
                 .isLessThan(left.getFirst() + 10_000);
+    }
+
+    @Test
+    @KnownBug(journal = "t4-many-tables-expire-in-turn", failsWith = "tables with an overdue row")
+    void theRowsOfManyDiskTablesGoTogether() {
+        List<String> tables = IntStream.range(0, 60).mapToObj(n -> "t" + n).toList();
+        for (String table : tables) {
+            await(db.tables().createAsync(counters(diskTable(table)).build()));
+            putFor(table, "first", 3600);
+        }
+        cluster.nodes().forEach(node -> node.disks().forEach(disk -> disk.setSlowness(100 * MILLISECOND)));
+        run(steps -> tables.forEach(table -> steps.put(table, id("brief")).ttl(Duration.ofSeconds(1))));
+        cluster.runFor(3 * SECOND);
+        List<CompletableFuture<Long>> counts = tables.stream()
+                .map(table -> db.staleReads().countAsync(Scan.of(table)))
+                .toList();
+        assertThat(counts.stream().map(this::await).toList())
+                .as("tables with an overdue row")
+                .containsOnly(1L);
     }
 
     @Test
