@@ -4,6 +4,125 @@ An independent check of each promise against what clients sent and got back whil
 
 ## Release 0.5.0
 
+The code checked is `493514b7`, in one run of nine seats. **No committed value was answered wrongly, no acknowledged write was lost, no call of the wave failed, and no node passed its 2 GiB.**
+Some answers had [other columns than those of their version](#columns-of-another-moment). Smaller runs before it gave [two findings](#findings-in-050), of which one is fixed.
+
+### How 0.5.0 was checked
+
+Nine seats, a read replica and a spare seat ran with TLS, credentials and `--memory 2g`. They shared one machine of 32 cores with the load, each in a network namespace of its own.
+The disks were in memory, with 1 ms added to each flush. A power cut was simulated: each write-ahead log was cut back to its last flush, and the node's count in `/dev/shm` was removed.
+The run lasted 433 s. Two judges ran side by side.
+
+- **The runner**, `twinlog faults --connect`, with the wave at 60,000 a second over 2 million devices, IDs that are never reused, and row sizes that drift. One class of the runner was replaced, to give its clients a certificate and a token. The product was unchanged.
+- **A second set of recorders and checkers**, which use only the Java client, the registry, HTTP and the command. They are not kept here.
+
+| record | judged |
+| --- | --- |
+| The wave | 28,070,885 transactions: none wrong, none failed |
+| The runner's history | 92,421 transactions, no anomaly |
+| Appends to lists, ordered without trust in versions | 164,611 answers; beside them 24,863 transfers and 26,385 audits of a bank and of unique indexes |
+| Random programs, run again on plain maps | 591,912 |
+| Interactive transactions | 45,728 commits and 11,390 exceptions |
+| Rows with leases and times to live, while columns and indexes change | 83,186 answers, against the changes that the watches gave |
+| Transactions that rest under locks | 10,056 attempts |
+
+Then 27 flaws were planted in this record, one at a time, and each was caught.
+Just before a reset, the place of an erased commit cannot be known. For that reason 50 programs, 6 commits and 15 exceptions went unjudged.
+
+### The faults
+
+The first 130 s had none. Then twenty faults came in turn, each once every node was ready and the wave was back at its rate. They caused 13 failovers and 3 resets.
+A pause is the longest time with no commit of the wave.
+
+| fault | pause | all ready after |
+| --- | --- | --- |
+| None, for 130 s | 17 ms; 28 ms on disk | |
+| **The lock manager is killed**, four times, once with the replica | 0.23 to 0.50 s | 10 to 21 s |
+| The lock manager is frozen, twice | 0.49 and 0.56 s | 2 s |
+| **Five lose power**, with the lock manager, and their clocks come back a month ahead | 8.2 s, and a reset | 6 s |
+| **Five followers are killed**, and the lock manager survives | 7.8 s, and a reset | 7 s |
+| All nine lose power, and five return. After `seats lost` the other four do | 10.6 s, and an era | 6 s |
+| SIGTERM to the lock manager and a follower at once | 0.26 s | 13 s |
+| Four with the lock manager are cut off; it cannot send; clients cannot reach it | 0.54 to 0.72 s | 2 to 4 s |
+| It loses 5% of its packets; its disk hangs; three disks with its own are full | 0.26, 0.67 and 0.20 s | 2 s |
+| Two old disks on rebooted machines; a wiped and a damaged disk | 0.17 and 0.05 s | 16 and 17 s |
+| Two backups at once | 0.14 s | |
+| A seat is added while the lock manager is frozen, and removed | Not captured; the worst second's p99.9 was 1.7 s | 2 s |
+
+"Ready after" counts from the end of the fault, and was first looked at after 2 s.
+
+### The promises of 0.5.0
+
+The first six rows are the brief's.
+
+| promise | how it was checked | result |
+| --- | --- | --- |
+| Disk writes last | Every list was read at the end, and every acknowledged keyed or locked write to disk was looked for | Held |
+| One serial order, in real time, across tables, ranges and indexes, on any node | All the records above | Held |
+| Memory tables are whole or empty. A reset comes when a majority is lost, and only then | Three losses, three resets. No row of an earlier epoch was seen, and no later call was answered in one | Held |
+| Refusals are retryable, and nothing is half-applied or applied twice | No write that was refused or abandoned was seen. Of the writes in doubt, 79 were seen, each whole and once | Held |
+| Old locks never commit | 259 attempts took a lock before their lock manager was killed or replaced, and tried to commit after that. None committed | Held |
+| Memory is bounded, and churn does not pause disk commits | In the four quarters of the calm 130 s, the largest node had 1,739, 1,730, 1,731 and 1,727 MiB resident. The peak of the whole run was 1,851 MiB, and the memory log's 386 MiB | Held, **for minutes only**: no process was watched for over 324 s |
+| A wait says what it waits for, and one command ends it | The status named the four seats and the command, which worked at the first try. Other tokens than root then needed `credentials confirm`, as the manual says | Held |
+| Progress | Commits resumed after every other fault with no command | Held |
+| `unknown` comes only at the deadline, and calls end by theirs | 113 such outcomes, in the record that checks this | Held |
+| A function's exception or a failed condition was true at one moment | 11,390 exceptions, and 7,878 checks of failed conditions | Held |
+| An attempt that falls silent loses its locks | 21 attempts | Held |
+| A stale read has the values of its version | 45,410 reads | Held |
+| A keyed request runs at most once, and gets its first answer | 11,137 keys. Some that wrote only memory ran again after a reset, as the manual says | Held |
+| A lease lasts its time. Then nothing commits under it, and only its own rows go | 1,025 lives of leases, and 1,428 deletes. The latest row was seen 3.7 s past its time | Held |
+| No row expires early, even with five clocks a month ahead, and each goes in the end | 9,744 expiries. Of the 5,664 that were timed, the median was 0.23 s late, and the p99 0.90 s | Held. See finding 2 |
+| Watches are complete, ordered and free of repeats, with true old rows and causes | 833,791 changes on 1,267 watches, 197 of them over HTTP. They reported 12 gaps | Held |
+| A mirror holds all that is older than its age, and never goes back | 71,310 look-ups | Held |
+| A listing has each lasting row once | 1,252 listings | Held |
+| Indexes match their tables, and are built under load | 1,212 builds, and 1,705 comparisons | Held |
+| Columns change while a table is in use, and answers have the names of their time | 309 changes | Values held. **Names differed in 17 answers**; see below |
+| No client ID stays live twice, and no device is dropped without a later rival | 8,370 admissions through three registries | Held |
+| Large legal requests stop no node | 73 requests and 34 reads back: added defaults, keys of 8 KB and of 16 columns, rows of 1 MB, scans across fresh deletes | Held, lightly tried |
+| A credential has only its rights, and a revoked one stops working | 31 credentials. None of 990 forbidden calls or 480 with a revoked token was served | Held |
+| A backup shows one moment | Both were restored to a new node, and compared with the record | Held |
+| An empty, old or damaged disk is rebuilt; seats change under load; nodes hold the same rows | `verify` on 5,116,246 rows and index entries, on ten nodes | Held |
+
+### Columns of another moment
+
+The checker used to demand that an answer has exactly the columns of its version, with broad excuses for keyed and interactive calls. It now lets through only these cases, and counts them. None gave a wrong value.
+
+| case | in this run | the manual |
+| --- | --- | --- |
+| A keyed repeat lacks a column that has been dropped since | 594 | Says so |
+| A stale read has the later names that its client knew | 16 | Does not say so, though the client means to |
+| An answer shows, with its default, a column that was added during the call, at a later version | 1 | Says only that an addition blocks nothing |
+| An interactive or keyed disk transaction lacks a column that was added during the call | 0; 6 in smaller runs | The same |
+| An answer lacks a column that was dropped during the call | 0; once in a smaller run, at the call's deadline | Says only that dropped values can no longer be read |
+
+Three more things in the checker were changed. It took the difference of two epochs for the number of resets, and took an erased call's epoch to be one less than its error's. Both are untrue after a power cut or in an era.
+A recorder also died when `db.epoch()` threw. The checker now also demands a reset after each lost majority.
+
+### Findings in 0.5.0
+
+| finding | seen | state |
+| --- | --- | --- |
+| 1. An ordinary answer was read with the names of a later rename. A transaction put `a=1, b=2`, got that row, and saw `a=2, b=1`. It took no fault, only a worker that was one flush late | Four runs of four, up to `03caae81`: 16 of 181,341 calls, while the two columns kept trading names | **Fixed** in `fb04712f`. Then none of 160,428 calls |
+| 2. Disk tables expire one after another, a flush each. With one row due in each of 400 tables, the last went 2.2 to 4.1 s late. With all in one table it was 0.2 to 0.55 s | Two runs, up to `03caae81`, on a busy machine | **Open** when last run. Late, never early |
+
+### Smaller runs
+
+These had five seats, on busy cores.
+
+| commit | run | result |
+| --- | --- | --- |
+| Up to `e482035d` | The same twenty faults, with TLS, under a wave of 200 a second | No wrong value. Four calls of the wave failed, on starved cores |
+| `03caae81` | 82 random overlapping faults in 200 s, without TLS, judged by the unchanged checker | It **failed**, on an epoch that skipped after a power cut, which the manual allows, and on 33 answers of the kinds above. Nothing else |
+| `03caae81` | 51 random overlapping faults, with TLS, `1g` and two replicas | No wrong value. A new seat could not start for three minutes, because the check had made no certificate for it. Five memory commits that a reset made `erased` were wrongly flagged, and that rule was corrected |
+
+Three seats of `1g` were also tried, on commits up to `e482035d`, and all held: full memory tables through restarts; leases of 50,000 rows that end in a failover; listings of unordered tables that grow and shrink;
+a disk table of some 250 MB against a model, with a replica; and 669,000 disk rows that expire.
+
+### Not checked in 0.5.0
+
+- Churn for longer than minutes, 40 GB on disk, real disks and `fsync`, and separate machines. A simulated power cut leaves the machine's uptime running, so expiry with no seat's uptime to go by was not tried.
+- Overlapping faults on nine seats. Upgrades, embedded nodes, the Artemis plugin, import and export, `recover`, forks, a majority of old disks, certificate renewal, alerts, overload and most limits.
+
 ### Every fault scenario
 
 The 56 scenarios of `twinlog faults all` ran on 4bee7854, at their own rates, on nine nodes. To save time they ran as three clusters side by side on 32 cores, which is a third of the room that the runner assumes.
