@@ -14,6 +14,6 @@
 A node now asks for its turn only after those that lingered before it. `TwinlogServerTest.closedNodesGoInTheOrderOfTheirClosesWhateverTheirNames` shows it.
 
 **Cost.** Such a `close()` waits for the new node to rejoin, or returns after 2 s and leaves its node serving.
-A `start` at that node's address waits until it is spare. So one thread that closes n1 and n2, starts n1, closes n3, and then starts n3 before n2, waits for ever: n3 cannot go until n2 is back.
+A `start` at that node's address waits until it is spare, [unless that takes another start](embedded-starts-out-of-order-hang.md).
 
 A node in another process is known only once it is heard. So wait until it is ready before you stop the next, as a rolling restart does.

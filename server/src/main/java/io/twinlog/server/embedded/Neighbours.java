@@ -2,10 +2,12 @@ package io.twinlog.server.embedded;
 
 import io.twinlog.core.cluster.ClusterStatus.Contact;
 import io.twinlog.core.cluster.ClusterStatus.SeatStatus;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Neighbours {
     private static final Map<String, Neighbours> BY_ADDRESS = new ConcurrentHashMap<>();
+    /** Those whose {@code start} has returned while a closed node still had their address. */
+    private static final Map<String, Neighbours> SUCCESSORS = new ConcurrentHashMap<>();
+
+    private static final long LOOK_MILLIS = 10;
 
     private final String address;
     private final Verdict verdict;
@@ -24,19 +30,52 @@ final class Neighbours {
     Neighbours(String address, Verdict verdict, CompletableFuture<@Nullable Void> ended) {
         this.address = address;
         this.verdict = verdict;
-        this.ended = ended.handle((_, _) -> BY_ADDRESS.remove(address, this));
+        this.ended = ended.handle((_, _) -> {
+            SUCCESSORS.remove(address, this);
+            return BY_ADDRESS.remove(address, this);
+        });
     }
 
-    /** A node that lingers still has its port and its folder. */
-    void awaitPredecessor() {
+    /**
+     * Waits for a node that lingers at this address, since it still has the port and the folder. If only the start of another
+     * seat can free that one, the caller of this start must be let go, for it may be the one to make that start.
+     *
+     * @return false if this node was closed or killed meanwhile. A kill ends the other one too
+     */
+    boolean awaitPredecessor(long patienceMillis, Runnable letCallerGo) throws IOException {
         Neighbours earlier = BY_ADDRESS.get(address);
-        if (earlier != null && earlier.lingering.isDone()) {
+        if (earlier == null || !earlier.lingering.isDone()) {
+            return true;
+        }
+        long since = System.nanoTime();
+        while (!earlier.ended.isDone() && verdict.stillWaitsAfter(LOOK_MILLIS) && !verdict.isGiven()) {
+            if (!earlier.needsAnotherStart()) {
+                since = System.nanoTime();
+            } else if (System.nanoTime() - since > TimeUnit.MILLISECONDS.toNanos(patienceMillis)) {
+                if (SUCCESSORS.computeIfAbsent(address, _ -> this) != this) {
+                    throw new IOException("cannot listen on " + address + ": another node was started there");
+                }
+                letCallerGo.run();
+            }
+        }
+        if (!verdict.waits()) {
+            earlier.verdict.end(false);
             earlier.ended.join();
         }
+        return !verdict.isGiven();
+    }
+
+    private boolean needsAnotherStart() {
+        List<String> seats = lingering.join();
+        long others = seats.stream()
+                .filter(seat -> !seat.equals(address) && BY_ADDRESS.containsKey(seat))
+                .count();
+        return verdict.waits() && 2 * others <= seats.size();
     }
 
     void enter() {
         BY_ADDRESS.put(address, this);
+        SUCCESSORS.remove(address, this);
     }
 
     /** Begins to linger if every running seat is in this JVM, and only another start or close there can end the wait. */
@@ -54,8 +93,16 @@ final class Neighbours {
         return addresses.stream().filter(Neighbours::isOpenAt).count();
     }
 
-    static boolean isOpenAt(String address) {
-        Neighbours node = BY_ADDRESS.get(address);
+    /** A node that is about to take this one's place keeps the cluster open as much as one at that address does. */
+    boolean isOpenHereOrAt(String other) {
+        return isOpenAt(address) || isOpenAt(other);
+    }
+
+    private static boolean isOpenAt(String address) {
+        return isOpen(SUCCESSORS.get(address)) || isOpen(BY_ADDRESS.get(address));
+    }
+
+    private static boolean isOpen(@Nullable Neighbours node) {
         return node != null && !node.verdict.isGiven();
     }
 

@@ -37,9 +37,15 @@ public final class TwinlogServer implements AutoCloseable {
     private static final long LOOK_MILLIS = 10;
     private static final long LINGER_AFTER_MILLIS = 2000;
     private static final long LINGERERS_PATIENCE_MILLIS = 5000;
+    private static final Duration SUCCESSORS_PATIENCE = Duration.ofMinutes(1);
+    private static final String ADDRESS_IS_TAKEN =
+            "a closed node serves on at its address until another seat is started";
 
     private final ServerSettings settings;
     private final CompletableFuture<Server> started = new CompletableFuture<>();
+    /** Completes if {@link #start} must return before the node has its address. */
+    private final CompletableFuture<Boolean> deferred = new CompletableFuture<>();
+
     private final Verdict verdict = new Verdict();
     private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
     /** Its thread starts with the first client, and so outside the node's group: a callback's error halts nothing. */
@@ -67,11 +73,12 @@ public final class TwinlogServer implements AutoCloseable {
 
     /**
      * Returns once the node listens, which is before it is ready. Its threads keep the JVM alive until it is closed. If a
-     * {@linkplain #close closed} node still serves at the same address, it first waits for that one to end.
+     * {@linkplain #close closed} node still serves at the same address, it first waits for that one to end. If that takes
+     * the start of another seat, the call returns, and the node begins by itself once its address is free. Should it fail
+     * to, {@link #ended} has the cause.
      */
     public static TwinlogServer start(ServerSettings settings) throws IOException {
         TwinlogServer node = new TwinlogServer(settings);
-        node.neighbours.awaitPredecessor();
         // A thread joins the group of the one that starts it, so this group hears of a bug on any of the node's
         // threads.
         ThreadGroup threads = new ThreadGroup("twinlog-" + settings.cluster().name()) {
@@ -82,7 +89,7 @@ public final class TwinlogServer implements AutoCloseable {
         };
         Thread.ofPlatform().group(threads).name(threads.getName()).daemon(false).start(node::live);
         try {
-            node.started.join();
+            CompletableFuture.anyOf(node.started, node.deferred).join();
         } catch (CompletionException failure) {
             if (failure.getCause() instanceof IOException refusal) {
                 throw new IOException(refusal.getMessage(), refusal);
@@ -94,24 +101,12 @@ public final class TwinlogServer implements AutoCloseable {
 
     /** The node's whole life, on a thread of its own, since none of its other threads could wait for itself to end. */
     private void live() {
-        try (Server server = Server.start(settings, this::onBug)) {
-            neighbours.enter();
-            started.complete(server);
-            if (!settings.cluster().replica() && settings.cluster().seats().size() > 1) {
-                Thread.ofPlatform().name("twinlog-rehearsal").daemon().start(Rehearsal::warmUp);
-            }
-            if (verdict.awaitWhetherPlanned()) {
-                closeClients();
-                List<Neighbours> ahead = neighbours.lingeringInOurCluster();
-                waitWhile(server, () -> ahead.stream().anyMatch(Neighbours::waitsForAnOpenNode));
-                server.askToLeave(verdict::noteSpare, Neighbours::isOpenAt);
-                waitWhile(server, () -> true);
-                if (verdict.awaitWhetherPlanned()) {
-                    server.leave();
-                }
+        try {
+            if (neighbours.awaitPredecessor(LINGER_AFTER_MILLIS, this::defer)) {
+                serve();
             }
         } catch (IOException | RuntimeException | Error failure) {
-            if (started.isDone()) {
+            if (started.isDone() || deferred.isDone()) {
                 onBug(failure);
             } else {
                 verdict.halt(failure);
@@ -122,6 +117,32 @@ public final class TwinlogServer implements AutoCloseable {
             teardown.close(clientsThread);
             teardown.close(freedMemory);
             teardown.close(news);
+        }
+    }
+
+    private void defer() {
+        if (deferred.complete(true)) {
+            LOG.warn("The node {} begins later, since {}", settings.cluster().name(), ADDRESS_IS_TAKEN);
+        }
+    }
+
+    private void serve() throws IOException {
+        try (Server server = Server.start(settings, this::onBug)) {
+            neighbours.enter();
+            started.complete(server);
+            if (!settings.cluster().replica() && settings.cluster().seats().size() > 1) {
+                Thread.ofPlatform().name("twinlog-rehearsal").daemon().start(Rehearsal::warmUp);
+            }
+            if (verdict.awaitWhetherPlanned()) {
+                closeClients();
+                List<Neighbours> ahead = neighbours.lingeringInOurCluster();
+                waitWhile(server, () -> ahead.stream().anyMatch(Neighbours::waitsForAnOpenNode));
+                server.askToLeave(verdict::noteSpare, neighbours::isOpenHereOrAt);
+                waitWhile(server, () -> true);
+                if (verdict.awaitWhetherPlanned()) {
+                    server.leave();
+                }
+            }
         }
     }
 
@@ -156,6 +177,7 @@ public final class TwinlogServer implements AutoCloseable {
             started.completeExceptionally(bug);
             ended.completeExceptionally(bug);
         } else {
+            started.cancel(false);
             ended.complete(null);
         }
     }
@@ -173,6 +195,9 @@ public final class TwinlogServer implements AutoCloseable {
      */
     public void awaitReady(Duration limit) throws InterruptedException, TimeoutException {
         long start = System.nanoTime();
+        if (!beginsOrEndsWithin(limit)) {
+            throw new TimeoutException("the node is not ready: " + ADDRESS_IS_TAKEN);
+        }
         for (NodeStatus status = status(); !status.ready(); status = status()) {
             if (System.nanoTime() - start > limit.toNanos()) {
                 throw new TimeoutException("the node is not ready: " + status.waitingFor());
@@ -183,6 +208,7 @@ public final class TwinlogServer implements AutoCloseable {
 
     /** What {@code /v1/status} shows. Throws an {@link IllegalStateException} once the node has ended. */
     public NodeStatus status() {
+        awaitAddress();
         try {
             return running()
                     .status()
@@ -191,6 +217,19 @@ public final class TwinlogServer implements AutoCloseable {
         } catch (CompletionException silent) {
             running();
             throw silent;
+        }
+    }
+
+    private boolean beginsOrEndsWithin(Duration limit) {
+        return started.isDone()
+                || started.handle((_, _) -> true)
+                        .completeOnTimeout(false, TimeUnit.NANOSECONDS.convert(limit), TimeUnit.NANOSECONDS)
+                        .join();
+    }
+
+    private void awaitAddress() {
+        if (!beginsOrEndsWithin(SUCCESSORS_PATIENCE)) {
+            throw new IllegalStateException("the node has not begun: " + ADDRESS_IS_TAKEN);
         }
     }
 
@@ -210,7 +249,12 @@ public final class TwinlogServer implements AutoCloseable {
      * Connects with other options, such as a token. The client trusts whom the node trusts, whatever the options say of
      * TLS.
      */
-    public synchronized Twinlog connect(UnaryOperator<Options> changes) {
+    public Twinlog connect(UnaryOperator<Options> changes) {
+        awaitAddress();
+        return addClient(changes);
+    }
+
+    private synchronized Twinlog addClient(UnaryOperator<Options> changes) {
         Server server = running();
         Twinlog client = changes.apply(server.clients().options())
                 .connect(server.clients().driverOn(clientThread.next()));

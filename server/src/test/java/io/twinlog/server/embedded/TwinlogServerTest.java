@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -266,6 +267,41 @@ class TwinlogServerTest {
         nodes.getFirst().close();
 
         assertThat(nodes.get(1).ended()).succeedsWithin(PATIENCE);
+    }
+
+    @Test
+    void nodesCanBeStartedInAnotherOrderThanTheyWereClosedIn() throws Exception {
+        startCluster(3);
+        connect(2).put("rows", with("id", 1));
+        closeInTime(0);
+        closeInTime(1);
+        startInTime(1);
+        assertThatThrownBy(() -> nodes.get(1).awaitReady(Duration.ZERO))
+                .hasMessageContaining("another seat is started");
+        closeInTime(2);
+        startInTime(0);
+
+        nodes.get(1).awaitReady(PATIENCE);
+        assertThat(connect(1).get("rows", with("id", 1))).isPresent();
+    }
+
+    @Test
+    void aKillOfANodeThatWaitsForItsAddressEndsTheClosedOneThere() throws Exception {
+        startCluster(3);
+        TwinlogServer closed = nodes.get(1);
+        closeInTime(0);
+        closeInTime(1);
+        startInTime(1);
+        nodes.get(1).kill();
+        assertThat(List.of(closed, nodes.get(1)))
+                .allSatisfy(node -> assertThat(node.ended()).isCompleted());
+    }
+
+    private void startInTime(int node) {
+        FutureTask<TwinlogServer> start = new FutureTask<>(() -> TwinlogServer.start(settings.get(node)));
+        Thread.ofPlatform().daemon().start(start);
+        assertThat(start).as("the start of n" + node).succeedsWithin(PATIENCE);
+        nodes.set(node, start.resultNow());
     }
 
     @Test
