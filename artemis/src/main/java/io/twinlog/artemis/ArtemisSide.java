@@ -27,13 +27,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Artemis's part of one MQTT connection. Its handlers are called directly, so that it can be given packets after the socket has
- * closed, and hear of the close only when it is done with them. That takes four of its private fields.
+ * closed, and hear of the close only when it is done with them. That takes five of its private fields.
  */
 final class ArtemisSide {
     private static final VarHandle QUEUE = field("mqttMessageActor", Actor.class);
     private static final VarHandle MANAGER = field("protocolManager", MQTTProtocolManager.class);
     private static final VarHandle CONTEXT = field("ctx", ChannelHandlerContext.class);
     private static final VarHandle SESSION = field("session", MQTTSession.class);
+    private static final VarHandle DESTROYED = PrivateFields.find(MQTTConnection.class, "destroyed", boolean.class);
     private static final long POLL_MILLIS = 5;
 
     private final ActiveMQServer server;
@@ -75,6 +76,11 @@ final class ArtemisSide {
         return PrivateFields.find(MQTTProtocolHandler.class, name, type);
     }
 
+    /** The connection's own method of this name reads a field of its superclass, which it never sets. */
+    static boolean isDestroyed(MQTTConnection connection) {
+        return (boolean) DESTROYED.getVolatile(connection);
+    }
+
     void use(Login login) {
         login.addConnection(connection);
     }
@@ -102,7 +108,7 @@ final class ArtemisSide {
         connection.setClientIdAssignedByBroker(idIsAssigned);
         ConnectionEntry entry =
                 ((RemotingServiceImpl) server.getRemotingService()).getConnectionEntry(connection.getID());
-        if (entry != null && !connection.isDestroyed()) {
+        if (entry != null && !isDestroyed(connection)) {
             // The client's keep-alive time counts from here.
             entry.lastCheck = System.currentTimeMillis();
             queue.act(connect);
@@ -115,7 +121,7 @@ final class ArtemisSide {
     }
 
     void read(MqttMessage packet) {
-        if (connection.isDestroyed()) {
+        if (isDestroyed(connection)) {
             ReferenceCountUtil.release(packet);
         } else {
             handler.channelRead(context, packet);

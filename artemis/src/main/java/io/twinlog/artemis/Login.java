@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class Login {
     private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** How long the watch may be behind a look-up that found another key. It outlasts a failover. */
+    static final long DOUBT_NANOS = Duration.ofSeconds(5).toNanos();
+
     /** @param keyHash of the password as Artemis has it, which is text even if the client sent other bytes */
     record Name(String user, String keyHash) {}
 
@@ -49,6 +52,8 @@ final class Login {
     /** The first look-up that found the row's present key, if no change has explained that key. */
     private Users.@Nullable Found strange;
 
+    private long strangeSince;
+
     Login(Name name, Users.User user, long askedAt, Set<Login> siblings) {
         this.name = name;
         this.siblings = siblings;
@@ -81,6 +86,7 @@ final class Login {
             strange = null;
         } else {
             roles = roles.stream().filter(user.orElseThrow().roles()::contains).toList();
+            strangeSince = strange == null ? System.nanoTime() : strangeSince;
             strange = isStrange(user.orElseThrow().keyHash()) ? strange : found;
         }
     }
@@ -105,12 +111,17 @@ final class Login {
         return strange != null && strange.user().orElseThrow().keyHash().equals(hash);
     }
 
-    /** Whether the watch may yet show that the row's key is only a new one of the same user. */
+    /**
+     * Whether the watch may yet show that the row's key is only a new one of the same user. Its time is measured by look-ups that
+     * were answered, so an outage or a pause of the broker does not use it up.
+     */
     synchronized boolean awaitsWatch(Version watchedThrough) {
-        return strange != null && strange.version().compareTo(watchedThrough) > 0;
+        return strange != null
+                && strange.version().compareTo(watchedThrough) > 0
+                && askedAt - strangeSince < DOUBT_NANOS;
     }
 
-    /** Gives its connections up, if the watch has missed how the row got its key. The name may be another user's by now. */
+    /** Gives its connections up, if the watch has not shown in time how the row got its key. The name may be another user's by now. */
     synchronized List<RemotingConnection> takeDoubtful(Version watchedThrough) {
         if (strange == null || awaitsWatch(watchedThrough)) {
             return List.of();

@@ -1,6 +1,5 @@
 package io.twinlog.artemis;
 
-import java.lang.invoke.VarHandle;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -23,9 +22,6 @@ final class SessionLimits {
     record Room(boolean forTheClient, boolean forATrial) {}
 
     private record Place(String user, String clientId) {}
-
-    /** {@code isDestroyed} reads another field of this name, which an MQTT connection never sets. */
-    private static final VarHandle DESTROYED = PrivateFields.find(MQTTConnection.class, "destroyed", boolean.class);
 
     /** A limit from here on needs no raising, which could overflow it. */
     private static final int NEVER_REACHED = 1 << 30;
@@ -104,7 +100,7 @@ final class SessionLimits {
         Map<Object, Object> holders = new HashMap<>();
         kept.forEach((connection, place) -> {
             // Its client may have seen it close already, and any session that it still has is counted below.
-            if (place.user.equals(user) && !(boolean) DESTROYED.getVolatile(connection)) {
+            if (place.user.equals(user) && !ArtemisSide.isDestroyed(connection)) {
                 holders.put(connection, place.clientId);
             }
         });

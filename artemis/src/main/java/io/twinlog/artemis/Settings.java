@@ -18,7 +18,8 @@ import javax.net.ssl.SSLContext;
  *
  * @param name what the tables' names start with
  */
-record Settings(List<Entrance> entrances, Optional<String> broker, String name, Duration ttl) {
+record Settings(
+        Map<String, String> properties, List<Entrance> entrances, Optional<String> broker, String name, Duration ttl) {
     /** The options of a client that tries this address first. A client keeps to the cluster that it meets first. */
     record Entrance(String address, Options client) {}
 
@@ -42,18 +43,33 @@ record Settings(List<Entrance> entrances, Optional<String> broker, String name, 
             Collections.rotate(inOrder, -1);
         }
         return new Settings(
+                properties,
                 entrances,
                 Optional.ofNullable(properties.get("broker")),
                 properties.getOrDefault("tables", "mqtt"),
                 millis(properties, "ttlMs", 3000));
     }
 
-    /** A seat of a cluster that was given up may run on. So the next try begins at the node that refused, or else at another. */
-    Entrance after(Entrance last, String refusal) {
+    /**
+     * A seat of a cluster that was given up may run on. So the next try begins at the node that refused, or else at another.
+     *
+     * @param seats the addresses of that cluster, of which {@code connect} may name only some
+     */
+    Entrance after(Entrance last, String refusal, List<String> seats) {
         return entrances.stream()
                 .filter(entrance -> refusal.contains(entrance.address + ":"))
                 .findFirst()
+                .or(() -> seats.stream()
+                        .filter(seat -> refusal.contains(seat + ":"))
+                        .findFirst()
+                        .map(this::entranceAt))
                 .orElse(entrances.get((entrances.indexOf(last) + 1) % entrances.size()));
+    }
+
+    private Entrance entranceAt(String seat) {
+        List<String> addresses = new ArrayList<>(List.of(seat));
+        entrances.forEach(given -> addresses.add(given.address));
+        return new Entrance(seat, client(addresses, properties));
     }
 
     private static Options client(List<String> addresses, Map<String, String> properties) {

@@ -106,8 +106,8 @@ final class Store implements AutoCloseable {
 
     private synchronized void reconnect(String refusal) {
         if (!closed) {
+            entrance = settings.after(entrance, refusal, db.seats());
             db.close();
-            entrance = settings.after(entrance, refusal);
             db = entrance.client().connect();
             open();
         }

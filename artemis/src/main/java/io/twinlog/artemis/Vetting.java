@@ -143,8 +143,8 @@ record Vetting(
                             user,
                             false)
                     .close(false);
-            // A plugin may also turn a client away by closing its connection.
-            return connection.isDestroyed();
+            // A plugin may also turn a client away by destroying its connection.
+            return ArtemisSide.isDestroyed(connection);
         } catch (Exception refusal) {
             LOG.warn("Another plugin refused the client {}: {}", client.clientIdentifier(), refusal.toString());
             return true;

@@ -24,12 +24,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import javax.security.auth.Subject;
+import javax.security.auth.login.LoginException;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.client.ActiveMQClient;
 import org.apache.activemq.artemis.api.core.client.ClientSession;
 import org.apache.activemq.artemis.api.core.client.ServerLocator;
+import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.ActiveMQServers;
+import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
+import org.apache.activemq.artemis.spi.core.security.jaas.JaasCallbackHandler;
+import org.apache.activemq.artemis.spi.core.security.jaas.RolePrincipal;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -261,6 +270,39 @@ class ClusteredBrokersTest {
     }
 
     @Test
+    void aLoginStaysInUseWhenAnotherBrokerOfItsJvmStops() throws Exception {
+        ActiveMQServer broker =
+                ActiveMQServers.newActiveMQServer(new ConfigurationImpl().setJMXManagementEnabled(false), false);
+        List<TwinlogPlugin> plugins = List.of(new TwinlogPlugin(), new TwinlogPlugin());
+        for (TwinlogPlugin plugin : plugins) {
+            plugin.init(Map.of("connect", String.join(",", cluster.seatAddresses())));
+            plugin.registered(broker);
+            opened.add(() -> plugin.unregistered(broker));
+        }
+        RemotingConnection connection = LoginsTest.connection();
+        plugins.get(1).afterCreateConnection(connection);
+        putUser("lasting", KEY, true, "devices");
+        Subject accepted = eventually(() -> logIn("lasting", "mqtt", connection));
+        // From here on only a login that is in use succeeds.
+        putUser("lasting", KEY, false, "devices");
+        plugins.get(0).unregistered(broker);
+
+        Subject again = logIn("lasting", "mqtt", connection);
+        assertThat(again.getPrincipals()).contains(new RolePrincipal("devices"));
+        assertThat(again.getPrivateCredentials()).hasSize(1).isEqualTo(accepted.getPrivateCredentials());
+        assertThatThrownBy(() -> logIn("lasting", "unrelated", connection)).isInstanceOf(LoginException.class);
+    }
+
+    private static Subject logIn(String user, String tables, RemotingConnection connection) throws LoginException {
+        Subject subject = new Subject();
+        TwinlogLoginModule module = new TwinlogLoginModule();
+        module.initialize(
+                subject, new JaasCallbackHandler(user, "key", connection), Map.of(), Map.of("tables", tables));
+        assertThat(module.login() && module.commit()).isTrue();
+        return subject;
+    }
+
+    @Test
     void aTableThatIsGoneHasNoUsersAndIsNoOutage() {
         assertThat(new Users("dropped").find(db, "ada").join().user()).isEmpty();
     }
@@ -323,6 +365,21 @@ class ClusteredBrokersTest {
                     .isNotZero();
         }
         assertStays(owner, "contested", east);
+    }
+
+    @Test
+    void aClientWhoseConnectionAnotherPluginDestroysIsNotHeard() throws Exception {
+        putUser("destroyed", KEY, true, "devices");
+        BareClient reader = admitted(east.port, as("auditor"));
+        assertThat(reader.subscribe("readings")).isTrue();
+        for (int i = 0; i < 10; i++) {
+            try (BareClient refused = new BareClient(east.port)) {
+                refused.send(as("unwanted").username("destroyed").build(), BareClient.message("readings", "refused"));
+                assertThat(refused.answer()).isNotZero();
+            }
+            sendAndLeave(as("welcome"), "accepted");
+            assertThat(reader.receive()).isEqualTo("accepted");
+        }
     }
 
     @Test
@@ -443,7 +500,7 @@ class ClusteredBrokersTest {
         for (long end = System.nanoTime() + PATIENCE.toNanos(); ; Thread.sleep(50)) {
             try {
                 return attempt.call();
-            } catch (AssertionError | ActiveMQSecurityException notYet) {
+            } catch (AssertionError | ActiveMQSecurityException | LoginException notYet) {
                 if (System.nanoTime() > end) {
                     throw notYet;
                 }

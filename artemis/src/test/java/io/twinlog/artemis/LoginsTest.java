@@ -73,6 +73,19 @@ class LoginsTest {
     }
 
     @Test
+    void beforeTheWatchCatchesUpALoginHasNoRoleThatOnlyOneOfTwoUsersHas() {
+        learn(Optional.of(new Users.User("a later user's", true, List.of("admins"))), 2);
+        assertThat(login.roles()).isEmpty();
+    }
+
+    @Test
+    void rolesThatALaterUserSharesEndWithoutTheWatch() {
+        learn(user("a later user's", true), 2);
+        inUse.learn(login, new Users.Found(user("a later user's", true), at(2)), System.nanoTime() + Login.DOUBT_NANOS);
+        assertThat(closed).as("the deleted user's connections").hasSize(1);
+    }
+
+    @Test
     void aLookUpAfterAGapClosesTheConnectionsAtOnce() {
         inUse.onWatched(at(2));
         learn(user("a later user's", true), 2);

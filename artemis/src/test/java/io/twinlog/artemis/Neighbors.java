@@ -41,6 +41,8 @@ public final class Neighbors {
                 throw new ActiveMQSecurityException("barred");
             } else if ("dropped".equals(session.getUsername())) {
                 session.getRemotingConnection().disconnect(false);
+            } else if ("destroyed".equals(session.getUsername())) {
+                session.getRemotingConnection().destroy();
             }
         }
     }
