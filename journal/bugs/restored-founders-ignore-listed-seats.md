@@ -7,7 +7,7 @@ The other two started seconds later on intact disks, and were set aside as forke
 
 **Cause.** A disk asked the seats in its settings only if [most of them were unknown](h7-folder-of-a-smaller-cluster.md), or if few others answered. The other old copies counted as answers, though they had missed the same growth.
 
-**Fix.** Unless confirmed disks overlap every majority, a disk also waits for each listed seat that has never taken part, as far as its folder knows.
+**Fix.** Unless confirmed disks overlap every majority, a disk also waits for each listed seat that has never taken part, as far as its folder knows. [One seat's list is enough](removed-founders-go-on-beside-a-waiting-seat.md).
 
 **Tests.** In `OldMachinesTest`: `restoredFoundersWaitForTheSeatsThatOnlyTheirSettingsKnow`, `aPowerCutBringsNoWaitForRemovedSeatsThatAreStillListed` and `aWaitForListedSeatsThatWereNeverAddedEndsOnTheOperatorsWord`.
 

@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -125,6 +126,76 @@ class OldMachinesTest {
         assertThat(read("a", DISK)).isEqualTo(2);
     }
 
+    enum Return {
+        DECLARED_RESTORED,
+        RESTORED_IN_SECRET,
+        EMPTY
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void removedFoundersWaitForTheSeatsThatOnlyAnothersSettingsKnow(Return how) {
+        start(1, 3);
+        List<SimulatedNode> founders = cluster.nodes();
+        List<Runnable> snapshots = founders.stream().map(OldCopies::take).toList();
+        SimulatedNode stayed = founders.getFirst();
+        List<SimulatedNode> removed = founders.subList(1, 3);
+        List<SimulatedNode> added = List.of(cluster.addJoiner(founders), cluster.addJoiner(founders));
+        added.forEach(SimulatedNode::start);
+        List<SimulatedNode> present = cluster.nodesExcept(removed);
+        assertThat(cluster.await(cluster.changeSeats(stayed, present)).done()).isTrue();
+        cluster.awaitReady(present);
+        cluster.await(increment(cluster.connect(), "a", DISK));
+        cluster.runFor(SECOND);
+        cluster.nodes().forEach(SimulatedNode::cutPower);
+        snapshots.forEach(Runnable::run);
+        present.forEach(node -> list(node, present));
+        if (how == Return.EMPTY) {
+            stayed.disks().forEach(Disk::wipe);
+        }
+
+        removed.forEach(how == Return.RESTORED_IN_SECRET ? SimulatedNode::start : OldCopies::startRestored);
+        cluster.runFor(3 * SECOND);
+        OldCopies.flag(stayed, how == Return.DECLARED_RESTORED);
+        stayed.start();
+        cluster.runFor(5 * SECOND);
+
+        assertThat(founders).as("the founders").noneMatch(SimulatedNode::ready);
+        assertThat(removed.getFirst().node().cluster().status().awaitedSeats()).containsExactly("n4", "n5");
+        added.forEach(SimulatedNode::start);
+        cluster.awaitReady(present);
+        cluster.runFor(5 * SECOND);
+        assertThat(removed).as("the removed seats").noneMatch(SimulatedNode::ready);
+        assertThat(read("a", DISK)).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWaitForASeatThatOneNodeListsByMistakeCanBeEnded(boolean corrected) {
+        start(1, 3);
+        List<SimulatedNode> founders = cluster.nodes();
+        SimulatedNode planned = cluster.addJoiner(founders);
+        SimulatedNode mistaken = founders.getFirst();
+        list(mistaken, cluster.nodes());
+        founders.forEach(SimulatedNode::cutPower);
+        founders.forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+        assertThat(founders).noneMatch(SimulatedNode::ready);
+
+        if (corrected) {
+            mistaken.kill();
+            list(mistaken, founders);
+            mistaken.start();
+        } else {
+            assertThat(cluster.await(cluster.declareLost(founders.getLast(), List.of(planned)))
+                            .done())
+                    .isTrue();
+        }
+
+        cluster.awaitReady(founders);
+        assertThat(read("a", DISK)).isOne();
+    }
+
     @Test
     void aPowerCutBringsNoWaitForRemovedSeatsThatAreStillListed() {
         start(1, 3);
@@ -169,11 +240,12 @@ class OldMachinesTest {
     }
 
     private void listAllNodesAsSeats() {
-        for (SimulatedNode node : cluster.nodes()) {
-            node.setSettings(new NodeSettings(
-                    node.settings().cluster().withSeats(SimulatedCluster.seats(cluster.nodes())),
-                    EngineSettings.DEFAULT));
-        }
+        cluster.nodes().forEach(node -> list(node, cluster.nodes()));
+    }
+
+    private static void list(SimulatedNode node, List<SimulatedNode> seats) {
+        node.setSettings(new NodeSettings(
+                node.settings().cluster().withSeats(SimulatedCluster.seats(seats)), EngineSettings.DEFAULT));
     }
 
     @Test

@@ -35,6 +35,7 @@ final class BootCheck {
     private final Context context;
     private final Peers peers;
     private final Boots boots;
+    private final List<String> known;
 
     BootCheck(Context context, Peers peers, Identity booted, Configuration voters, List<Sighting> sightings) {
         this.context = context;
@@ -42,7 +43,7 @@ final class BootCheck {
         this.disk = new Member(context.name(), booted.diskId());
         this.boots = booted.boots();
         this.begunAt = context.now();
-        List<String> known = Stream.of(
+        this.known = Stream.of(
                         peers.seatsAndForeseen().stream(),
                         Objects.requireNonNull(booted.charter()).seats().stream()
                                 .map(Seat::name),
@@ -53,12 +54,16 @@ final class BootCheck {
                 .flatMap(seats -> seats)
                 .toList();
         this.strangers = Seat.names(context.settings.seats()).stream()
-                .filter(seat -> !known.contains(seat))
+                .filter(this::isStranger)
                 .toList();
         Predicate<String> heardOf = seat -> known.contains(seat)
                 || sightings.stream().anyMatch(seen -> seen.disk().seat().equals(seat));
         this.amongStrangers =
                 voters.contains(disk) && !Roster.first(context.settings.seats()).hasMajority(heardOf);
+    }
+
+    boolean isStranger(String seat) {
+        return !known.contains(seat);
     }
 
     /** Why the disk must be an old copy, or null. A node that was out of reach at the start may tell much later. */

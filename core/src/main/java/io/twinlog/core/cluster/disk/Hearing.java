@@ -44,7 +44,9 @@ final class Hearing {
     private final List<String> seats;
     private final Log own;
     private final boolean amongStrangers;
+    /** The seats that this folder has never known, and that the settings or another seat name. */
     private final List<String> strangers;
+
     private final Predicate<Peer> knowsOurBoot;
     private final List<String> declaredLost;
     /** The peers that have read their disks, and have answered since every process that we hear was started. */
@@ -57,7 +59,6 @@ final class Hearing {
         this.seats = peers.seatsNotRemoved();
         this.own = new Log(boot.disk, log.last(), log.configuration(), trust, false);
         this.amongStrangers = boot.amongStrangers;
-        this.strangers = boot.strangers;
         this.knowsOurBoot = peer -> trust != Trust.SOUND || boot.isFlushedBy(peer);
         // A leader that has restarted may have committed, after an earlier answer, an entry that it no longer holds.
         long since = peers.heard().stream().mapToLong(Peer::firstHeardAt).reduce(boot.begunAt, Math::max);
@@ -77,6 +78,12 @@ final class Hearing {
         this.witnesses = answering.stream()
                 .filter(peer ->
                         peer.inOurCluster() && peer.standing().diskPhase().holdsLog())
+                .toList();
+        Stream<String> named = answering.stream()
+                .filter(peer -> seats.contains(peer.seat) && !peer.hasOtherHistory())
+                .map(Peer::report)
+                .flatMap(report -> Stream.concat(report.strangers().stream(), report.roster().allSeats().stream()));
+        this.strangers = Stream.concat(boot.strangers.stream(), named.filter(boot::isStranger))
                 .toList();
         // A minority cannot go on whatever it is told, and must not remember a word that it could not act on.
         this.declaredLost = !declared.isEmpty() && canElect() ? declared : List.of();
@@ -159,12 +166,13 @@ final class Hearing {
 
     /**
      * The cluster may have grown unknown to every witness, if they are few or may be old copies themselves. Only the settings
-     * can tell then.
+     * can tell then, and one seat's are enough.
      */
     private List<String> listedSeatsToAsk(Configuration voters) {
         if (amongStrangers
                 || !overlapsEveryMajority(witnesses.stream().map(Peer::disk).toList(), voters.voters())) {
-            return Seat.names(context.settings.seats());
+            return Stream.concat(Seat.names(context.settings.seats()).stream(), strangers.stream())
+                    .toList();
         }
         List<Member> confirmed = witnesses.stream()
                 .filter(peer -> peer.report().vouching().confirmed())

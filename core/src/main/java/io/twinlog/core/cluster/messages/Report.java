@@ -2,6 +2,7 @@ package io.twinlog.core.cluster.messages;
 
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param departure this and what follows are sent only when they say something. Release 0.4 ignores them
  * @param diskRefuses whether its disk is full or hung, and has not been found to take writes again
  * @param silence its setting for a leader's silence, in nanoseconds
+ * @param strangers the seats in its settings that neither its folder nor its roster knows
  */
 public record Report(
         @Nullable Charter charter,
@@ -31,7 +33,8 @@ public record Report(
         Vouching vouching,
         Departure departure,
         boolean diskRefuses,
-        long silence) {
+        long silence,
+        List<String> strangers) {
 
     public byte[] encode() {
         ByteSink out = new ByteSink(2048);
@@ -47,9 +50,14 @@ public record Report(
         diskTestimony.write(out);
         out.writeVarLong(tableLimitBytes).writeString(rack);
         vouching.write(out);
-        if (departure != Departure.NONE || diskRefuses || ToldSilence.takesRoom(silence)) {
+        if (departure != Departure.NONE || diskRefuses || ToldSilence.takesRoom(silence) || !strangers.isEmpty()) {
             out.writeByte(departure.ordinal()).writeBoolean(diskRefuses);
-            ToldSilence.write(silence, out);
+            if (strangers.isEmpty()) {
+                ToldSilence.write(silence, out);
+            } else {
+                ToldSilence.writeInFull(silence, out);
+                out.writeList(strangers, (seat, sink) -> sink.writeString(seat));
+            }
         }
         return out.toByteArray();
     }
@@ -79,6 +87,7 @@ public record Report(
                 Vouching.read(in, standing),
                 in.hasRemaining() ? in.readEnum(Departure.values()) : Departure.NONE,
                 in.hasRemaining() && in.readBoolean(),
-                ToldSilence.read(in));
+                ToldSilence.read(in),
+                in.hasRemaining() ? in.readList(ByteSource::readString) : List.of());
     }
 }

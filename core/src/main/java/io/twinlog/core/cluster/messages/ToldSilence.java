@@ -18,8 +18,13 @@ final class ToldSilence {
 
     static void write(long silence, ByteSink out) {
         if (takesRoom(silence)) {
-            out.writeVarLong(TimeUnit.NANOSECONDS.toMillis(silence));
+            writeInFull(silence, out);
         }
+    }
+
+    /** For a message in which more follows. */
+    static void writeInFull(long silence, ByteSink out) {
+        out.writeVarLong(TimeUnit.NANOSECONDS.toMillis(silence));
     }
 
     static long read(ByteSource in) {

@@ -343,7 +343,8 @@ final class SeatedNode implements Participant {
                 disk.vouching(members.led()),
                 stopGuard.departure(),
                 disk.refuses(),
-                context.pace.silence());
+                context.pace.silence(),
+                disk.strangers());
     }
 
     private Testimony testimony() {

@@ -133,7 +133,8 @@ class PeerCodecTest {
                 new Vouching(true, true, 11, List.of(POSITION), 12, 13),
                 Departure.CLAIMED,
                 true,
-                5_000_000_000L);
+                5_000_000_000L,
+                List.of("n4"));
     }
 
     private static List<PeerMessage> messages() {
