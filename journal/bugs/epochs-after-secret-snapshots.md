@@ -11,7 +11,7 @@
 **Fix.** Nothing can tell the two apart, so every such reset allows for a snapshot.
 
 - A leader whose machine has rebooted moves the epoch on by the seconds that the last one lasted. A history from the same disks cannot have got further, but for the limits below.
-- The first lock manager of an epoch that has skipped numbers raises the schema's revision to it, and skips up to 1,000 table ids. It uses an ordinary commit, so this needs no feature level.
+- The first lock manager of an epoch that has skipped numbers raises the schema's revision to it, and [skips table ids](two-histories-share-table-ids.md). It uses an ordinary commit, so this needs no feature level.
 - A replica exits if it is told of a higher epoch whose roster has no higher revision.
 
 **Tests.** `SecretSnapshotsTest`. `noEpochIsUsedAgainByOneSeat`, `theEpochRisesPastAnEraThatTheSnapshotsMissed` and `theEpochRisesPastOneThatLastedUnderASecond` are expected to fail.
@@ -24,6 +24,10 @@
 
 **Why fewer seats do not skip.** One rebooted seat may be a [founder from before the growth](h10-folder-from-before-the-cluster-grew.md), and cannot know. If it skipped, it would outrank the cluster that still runs, and clients that now refuse it would take its old rows.
 `theEpochOfAFounderFromBeforeTheGrowthStaysBelowTheClusters` keeps that. Three former seats that all go back beside their cluster do have this effect.
+
+**Why no small fix ends the rest.** The disks, clocks and messages are those of a power cut, so a node can only choose a number. It would have to be above every era that the lost history may have begun, so at least the time in milliseconds.
+A fast clock at an ordinary power cut would then outrank later restores, and one seat would outrank the cluster that grew from it. That moves the bug from a forgotten flag to faults that need no mistake.
+The wrong column alone could be ended without any order, if each program named its schema by a fingerprint and a client dropped a schema that a node disowns. That changes the protocol and would not help released clients. It was not tried.
 
 **Limits.** The lost history can still be ahead if it began an era, which counts in milliseconds, if its epochs lasted under a second on average, or if both histories skip the most that is allowed, which is three years.
 No skip outranks every era and also stays below the next one. The clocks must not go back. The revision must be below the new epoch in both histories, which fails only if the schema changed more often than the epoch counts seconds.

@@ -1,6 +1,7 @@
 package io.twinlog.core.engine;
 
 import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.state.CallId;
 import io.twinlog.core.state.DiskCommand;
 import io.twinlog.core.state.DiskState;
@@ -14,7 +15,8 @@ import java.util.List;
 
 /** Takes a leader through its registration: the next number in the disk log, then the same number in the memory log. */
 final class Registrar {
-    private static final int MOST_SKIPPED_IDS = 1000;
+    private static final int FEW_IDS = 1000;
+    private static final int HIGHEST_ID_AFTER_SKIP = 1_000_000_000;
 
     private final Logs logs;
     private final DiskState disk;
@@ -86,11 +88,21 @@ final class Registrar {
         if (skipped <= 0 || !disk.outbox().isEmpty()) {
             return diskIndex;
         }
-        int nextId = schema.nextId() + (int) Math.min(skipped, MOST_SKIPPED_IDS);
         SchemaChange raise = new SchemaChange.Edit(
-                new SchemaEdit(schema.revision(), disk.epoch(), nextId, List.of(), List.of()), "");
+                new SchemaEdit(schema.revision(), disk.epoch(), nextIdAfter(schema, skipped), List.of(), List.of()),
+                "");
         byte[] nothing = new byte[0];
         logs.proposeDisk(new DiskCommand.Commit(registration, new CallId(0, 0), nothing, raise, nothing).encode());
         return logs.proposeDisk(new DiskCommand.Settle(registration, List.of(0L), List.of(), List.of()).encode());
+    }
+
+    /**
+     * Ids skip as far as revisions do, so that two histories from one snapshot share none. They skip only a few if the epoch
+     * counts milliseconds, for which an id has no room, or beside release 0.4, whose heap grows with the highest id.
+     */
+    private int nextIdAfter(Schema schema, long skipped) {
+        boolean inStep =
+                logs.featureLevel() >= FeatureLevel.RELEASE_0_5 && schema.nextId() + skipped <= HIGHEST_ID_AFTER_SKIP;
+        return schema.nextId() + (int) (inStep ? skipped : Math.min(skipped, FEW_IDS));
     }
 }

@@ -136,6 +136,20 @@ class SecretSnapshotsTest {
     }
 
     @Test
+    void twoHistoriesFromOneSnapshotShareNoTableId() {
+        startAndTakeSnapshots(3);
+        all.forEach(node -> node.host().jumpWallClock(3_600_000));
+        restartAll(SimulatedNode::cutPower);
+        cluster.await(db.tables().changeAsync(DISK, TableChange.NONE.drop("count")));
+        int firstUnusedId = cluster.await(db.tables().schemaAsync()).nextId();
+
+        bootFromTheSnapshots();
+
+        assertThat(cluster.await(cluster.connect().tables().schemaAsync()).nextId())
+                .isGreaterThanOrEqualTo(firstUnusedId);
+    }
+
+    @Test
     void theEpochOfAFounderFromBeforeTheGrowthStaysBelowTheClusters() {
         startAndTakeSnapshots(1);
         SimulatedNode founder = all.getFirst();

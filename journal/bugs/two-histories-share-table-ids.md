@@ -1,0 +1,15 @@
+# Two histories from one snapshot gave their tables the same ids
+
+**Found by** a review.
+
+**How it showed.** In the simulator, a cluster lost power and changed its schema. Every machine then booted from an earlier snapshot, without `--disk-restored`, and the next id was one that had been used. Clients' watches and scans tell tables apart by id.
+
+**Cause.** [An epoch that skips numbers](epochs-after-secret-snapshots.md) skipped at most 1,000 ids, so both histories went on from the same one.
+
+**Fix.** At feature level 4 the ids skip as far as the schema's revision does. They stay behind a limit of a thousand million, past which they skip 1,000 as before.
+
+**Test.** `SecretSnapshotsTest.twoHistoriesFromOneSnapshotShareNoTableId`.
+
+**Cost.** After a power cut, the id of a new table can take four bytes in each write, not two.
+
+**Limits.** Ids rise only where epochs do. Below level 4 they skip 1,000, since [the heap of 0.4.0 grows with the highest id](n19-table-ids-fill-the-heap.md).
