@@ -207,6 +207,23 @@ class DivergenceTest {
     @Test
     @KnownBug(journal = "old-verdicts-take-restored-disks", failsWith = "the seats after the restore")
     void oldVerdictsLeaveTheDisksOfARestoredMajority() {
+        assertThat(restoreAMajorityFromBeforeItsVerdicts())
+                .as("the seats after the restore")
+                .allMatch(SimulatedNode::ready);
+    }
+
+    @Test
+    void aSecondStartAsRestoredGoesOnFromTheDiskThatNoVerdictTook() {
+        List<SimulatedNode> restored = restoreAMajorityFromBeforeItsVerdicts();
+        restored.forEach(SimulatedNode::kill);
+
+        restored.forEach(OldCopies::startRestored);
+
+        cluster.awaitReady(restored);
+        assertThat(cluster.await(count(db, "row" + (ROWS - 1), DISK))).isEqualTo(ROWS - 1);
+    }
+
+    private List<SimulatedNode> restoreAMajorityFromBeforeItsVerdicts() {
         List<SimulatedNode> restored = cluster.nodesExcept(List.of(cluster.awaitLeader(), replica));
         List<Runnable> snapshots = restored.stream().map(OldCopies::take).toList();
         for (SimulatedNode victim : restored) {
@@ -220,8 +237,7 @@ class DivergenceTest {
         snapshots.forEach(Runnable::run);
         restored.forEach(OldCopies::startRestored);
         cluster.runFor(30 * SECOND);
-
-        assertThat(restored).as("the seats after the restore").allMatch(SimulatedNode::ready);
+        return restored;
     }
 
     private void pauseBeforeItsVerdict(SimulatedNode victim) {
