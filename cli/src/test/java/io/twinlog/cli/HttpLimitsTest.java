@@ -116,11 +116,10 @@ class HttpLimitsTest {
 
     /** The sum of the series whose names start like this. */
     private static double metric(Http http, String name) {
-        List<String> lines = http.text("/metrics")
-                .lines()
-                .filter(line -> line.startsWith("twinlog_" + name))
-                .toList();
-        assertThat(lines).isNotEmpty();
+        String text = http.text("/metrics");
+        List<String> lines =
+                text.lines().filter(line -> line.startsWith("twinlog_" + name)).toList();
+        assertThat(lines).as("%s in %s", name, text).isNotEmpty();
         return lines.stream()
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
                 .sum();
