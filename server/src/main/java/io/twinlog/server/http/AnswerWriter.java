@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.twinlog.core.callers.Permit;
 import io.twinlog.core.callers.Pool;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -45,6 +46,7 @@ final class AnswerWriter {
     private final Channel channel;
     private final Pool pool;
     private final Pool.Account account;
+    private final Permit.Place beside;
     private final Function<Failure, Answer.Whole> refusals;
     private int unfinishedWrites;
     private long bytesWritten;
@@ -53,6 +55,7 @@ final class AnswerWriter {
         this.channel = channel;
         this.pool = pool;
         this.account = pool.newAccount();
+        this.beside = pool.beside().newPlace();
         this.refusals = refusals;
     }
 
@@ -68,7 +71,7 @@ final class AnswerWriter {
     void send(HttpRequest request, Answer.Whole answer, boolean keepAlive, Runnable next) {
         ByteBuf content = Pieces.ifShort(answer.body(), channel.alloc());
         long bytes = content != null ? content.readableBytes() : answer.heldBytes() + Pieces.BYTES + WRITER_BYTES;
-        if (!hasRoom(answer, bytes)) {
+        if (!hasRoom(answer, bytes) && !takeRoomBeside(bytes)) {
             if (content != null) {
                 content.release();
             }
@@ -86,6 +89,15 @@ final class AnswerWriter {
                 || bytes <= pool.grainBytes()
                 || account.hasRoomFor(bytes)
                 || (answer.wrote() != null && pool.freeBytes() - bytes > -pool.capacityBytes() / 2);
+    }
+
+    /** Watchers that have stopped reading can fill the pool, and the metrics that show it must still get out. */
+    private boolean takeRoomBeside(long bytes) {
+        boolean taken = bytes <= pool.capacityBytes() / 16 && beside.ask();
+        if (!taken) {
+            beside.leave();
+        }
+        return taken;
     }
 
     private static Failure noRoomFor(Answer.Whole answer) {
@@ -196,6 +208,7 @@ final class AnswerWriter {
     }
 
     private void end(boolean reusable, Runnable next) {
+        beside.leave();
         if (reusable) {
             next.run();
         } else {
@@ -204,6 +217,7 @@ final class AnswerWriter {
     }
 
     private void sendHeadAlone(HttpResponse head) {
+        beside.leave();
         HttpUtil.setKeepAlive(head, false);
         head.headers().remove(HttpHeaderNames.TRANSFER_ENCODING);
         channel.writeAndFlush(head).addListener(ChannelFutureListener.CLOSE);

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.twinlog.bugs.KnownBug;
+import io.twinlog.core.callers.Permit;
 import io.twinlog.core.callers.Pool;
 import io.twinlog.protocol.Version;
 import org.jspecify.annotations.Nullable;
@@ -16,30 +17,63 @@ import org.junit.jupiter.api.Test;
 
 class AnswerWriterTest {
     private static final int POOL_BYTES = 1 << 20;
+    private static final String RESULTS = "r".repeat(2000);
+
+    private final Pool pool = new Pool(POOL_BYTES);
+    private final Pool.Account slowReaders = pool.newAccount();
+
+    @Test
+    void modestReadsAreAnsweredInTurnWhileSlowReadersHoldThePool() {
+        slowReaders.add(2L * POOL_BYTES);
+
+        assertThat(bodyOf(send(RESULTS, null))).isEqualTo(RESULTS);
+        assertThat(bodyOf(send(RESULTS, null))).isEqualTo(RESULTS);
+    }
+
+    @Test
+    void onlyOneModestAnswerIsHeldBesideThePool() {
+        slowReaders.add(2L * POOL_BYTES);
+        assertThat(bodyOf(send("r".repeat(POOL_BYTES / 8), null))).contains("no room for another large answer");
+
+        Permit.Place slowReader = pool.beside().newPlace();
+        assertThat(slowReader.ask()).isTrue();
+        assertThat(bodyOf(send(RESULTS, null))).contains("no room for another large answer");
+
+        slowReader.leave();
+        assertThat(bodyOf(send(RESULTS, null))).isEqualTo(RESULTS);
+    }
 
     @Test
     @KnownBug(journal = "k11-http-answer-without-room", failsWith = "this node has no room for its results")
     void aWriteThatHasCommittedIsAnsweredThoughSlowReadersHeldAllTheRoom() {
-        Pool pool = new Pool(POOL_BYTES);
-        Pool.Account slowReaders = pool.newAccount();
-        EmbeddedChannel channel = new EmbeddedChannel();
-        AnswerWriter writer = new AnswerWriter(
-                channel, pool, failure -> answer(failure.code().httpStatus(), failure.toString(), null));
-        String results = "r".repeat(2000);
-
+        Permit.Place slowReader = pool.beside().newPlace();
+        slowReader.ask();
         slowReaders.add(2L * POOL_BYTES);
-        writer.send(
-                new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/tx"),
-                answer(200, results, new Version(1, 7)),
-                true,
-                () -> {});
+        EmbeddedChannel channel = send(RESULTS, new Version(1, 7));
         slowReaders.add(-2L * POOL_BYTES);
-        channel.runPendingTasks();
+        slowReader.leave();
 
+        assertThat(bodyOf(channel)).isEqualTo(RESULTS);
+    }
+
+    /** Answers a request on a new connection. */
+    private EmbeddedChannel send(String text, @Nullable Version wrote) {
+        EmbeddedChannel channel = new EmbeddedChannel();
+        new AnswerWriter(channel, pool, failure -> answer(failure.code().httpStatus(), failure.toString(), null))
+                .send(
+                        new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/tx"),
+                        answer(200, text, wrote),
+                        true,
+                        () -> {});
+        return channel;
+    }
+
+    private static String bodyOf(EmbeddedChannel channel) {
+        channel.runPendingTasks();
         FullHttpResponse response = channel.readOutbound();
         String body = response.content().toString(UTF_8);
         response.release();
-        assertThat(body).isEqualTo(results);
+        return body;
     }
 
     private static Answer.Whole answer(int status, String text, @Nullable Version wrote) {
