@@ -15,6 +15,7 @@ import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.SimulatedNode.Life;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,8 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
     private final SimulatedCluster cluster;
     private final Map<Life, Long> checkedUpTo = new HashMap<>();
     private final Map<Life, byte[]> lastCheckedOnDisk = new HashMap<>();
+    /** When each node last got a message from the present process of each other one. */
+    private final Map<Life, Map<String, Long>> heardAt = new HashMap<>();
     /** The highest that any node has reached. */
     private int level = FeatureLevel.LOWEST;
 
@@ -59,7 +62,13 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
 
     @Override
     public void started(Life life) {
-        life.peers().listen(new Tap(life.node().peers()));
+        heardAt.values().forEach(senders -> senders.remove(life.machine().name()));
+        Map<String, Long> senders = new HashMap<>();
+        heardAt.put(life, senders);
+        life.peers()
+                .listen(new Tap(
+                        life.node().peers(),
+                        sender -> senders.put(sender, cluster.world().now())));
     }
 
     @Override
@@ -70,7 +79,7 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
             for (Seat seat : node.seats()) {
                 SimulatedNode machine = cluster.node(seat.name());
                 // An era raises the level without the seats that it leaves behind.
-                boolean leftBehind = !machine.running() && cluster.wasDeclaredLost(machine) && isInAnEra(life);
+                boolean leftBehind = isSilentTo(life, machine) && cluster.wasDeclaredLost(machine) && isInAnEra(life);
                 expect(leftBehind || highestLevel(machine) >= level, "the level rose past " + seat.name());
             }
         }
@@ -93,6 +102,14 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
     public void died(Life life) {
         checkedUpTo.remove(life);
         lastCheckedOnDisk.remove(life);
+        heardAt.remove(life);
+    }
+
+    /** No node can tell a seat that is stopped from one that has been started again out of its reach. */
+    private boolean isSilentTo(Life life, SimulatedNode seat) {
+        Long heard = heardAt.getOrDefault(life, Map.of()).get(seat.name());
+        long silence = life.machine().settings().cluster().timing().silence().toNanos();
+        return !seat.running() || heard == null || cluster.world().now() - heard > silence;
     }
 
     private static boolean isInAnEra(Life life) {
@@ -223,10 +240,11 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
         }
     }
 
-    private record Tap(PeerNetwork.Listener node) implements PeerNetwork.Listener {
+    private record Tap(PeerNetwork.Listener node, Consumer<String> heardFrom) implements PeerNetwork.Listener {
         @Override
         public void onMessage(byte[] message) {
             checkMessage(message);
+            heardFrom.accept(new ByteSource(message, 1 + Long.BYTES, message.length - 1 - Long.BYTES).readString());
             node.onMessage(message);
         }
 

@@ -2,6 +2,7 @@ package io.twinlog.simulation.faults;
 
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 
+import io.twinlog.protocol.ByteSource;
 import io.twinlog.simulation.OldCopies;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
@@ -16,12 +17,21 @@ import java.util.stream.Stream;
 
 /** Slow, hung, full, empty, corrupt and old disks. A majority of the disks always stays intact. */
 final class DiskFaults {
+    private static final byte[] IDENTITY = {0, 'i'};
+
+    /** @param clusterId zero if the disk had yet to join a cluster */
+    private record Copy(Runnable restore, long clusterId) {
+        static Copy of(SimulatedNode node) {
+            return new Copy(OldCopies.take(node), storedClusterId(node));
+        }
+    }
+
     private final SimulatedCluster cluster;
     private final Trace trace;
     private final Dice dice;
     private final Episodes episodes;
     private final Operator operator;
-    private final Map<SimulatedNode, Runnable> oldCopies = new HashMap<>();
+    private final Map<SimulatedNode, Copy> oldCopies = new HashMap<>();
 
     DiskFaults(SimulatedCluster cluster, Dice dice, Episodes episodes, Operator operator) {
         this.cluster = cluster;
@@ -84,14 +94,14 @@ final class DiskFaults {
     /** Puts back the copies that earlier calls took, if there are any, and takes new ones. */
     void useOldDisks(List<SimulatedNode> nodes) {
         for (SimulatedNode node : nodes) {
-            Runnable copy = oldCopies.get(node);
+            Copy copy = oldCopies.get(node);
             if (copy != null && putBack(node, copy)) {
                 episodes.endLater(() -> operator.start(node));
             }
         }
         operator.inService().stream()
                 .filter(other -> !oldCopies.containsKey(other) || dice.chance(0.2))
-                .forEach(other -> oldCopies.put(other, OldCopies.take(other)));
+                .forEach(other -> oldCopies.put(other, Copy.of(other)));
     }
 
     /** The largest minority misses some commits. Then it meets disks that have lost them, while all who know are cut off. */
@@ -101,9 +111,9 @@ final class DiskFaults {
         List<SimulatedNode> stale = dice.some(others, operator.seated().size() / 2);
         List<SimulatedNode> rest =
                 others.stream().filter(other -> !stale.contains(other)).toList();
-        Map<SimulatedNode, Runnable> copies = new LinkedHashMap<>();
+        Map<SimulatedNode, Copy> copies = new LinkedHashMap<>();
         Stream.concat(Stream.of(node), dice.some(rest, dice.pick(0, 1, 1, 3)).stream())
-                .forEach(copied -> copies.put(copied, OldCopies.take(copied)));
+                .forEach(copied -> copies.put(copied, Copy.of(copied)));
         cluster.isolate(stale);
         episodes.endLater(() -> {
             cluster.heal();
@@ -122,9 +132,9 @@ final class DiskFaults {
         });
     }
 
-    private boolean putBack(SimulatedNode node, Runnable copy) {
+    private boolean putBack(SimulatedNode node, Copy copy) {
         boolean flagged = dice.chance(0.2);
-        if (!operator.tryToRollBack(node)) {
+        if (isOfAnotherCluster(copy) || !operator.tryToRollBack(node)) {
             return false;
         }
         if (dice.chance(0.7)) {
@@ -137,9 +147,28 @@ final class DiskFaults {
                         ? "* {} gets an old copy of its disk, and is told"
                         : "* {} gets an old copy of its disk in secret",
                 node);
-        copy.run();
+        copy.restore().run();
         OldCopies.flag(node, flagged);
         return true;
+    }
+
+    /** A founder whose disk goes back before it has told anyone founds again. Its first cluster's folder is rightly refused. */
+    private boolean isOfAnotherCluster(Copy copy) {
+        return copy.clusterId() != 0
+                && cluster.nodes().stream()
+                        .mapToLong(DiskFaults::storedClusterId)
+                        .anyMatch(stored -> stored != 0 && stored != copy.clusterId());
+    }
+
+    private static long storedClusterId(SimulatedNode node) {
+        byte[] stored = node.logDisk().rows().get(IDENTITY);
+        if (stored == null) {
+            return 0;
+        }
+        ByteSource identity = new ByteSource(stored);
+        // The feature level and the disk's id come before the charter.
+        identity.skip(1 + Long.BYTES);
+        return identity.readBoolean() ? identity.readLong() : 0;
     }
 
     private static String kind(SimulatedNode node, Disk disk) {
