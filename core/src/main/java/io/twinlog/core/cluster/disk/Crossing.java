@@ -33,6 +33,10 @@ final class Crossing {
     private Position kept = Position.START;
 
     private boolean keeping;
+    /** The last era that this disk was seen to have stored without an entry of it, and since when. */
+    private long emptyEra;
+
+    private long emptyEraSince;
 
     Crossing(Context context, Peers peers, Stores stores) {
         this.context = context;
@@ -63,14 +67,21 @@ final class Crossing {
                         .hasQuorum(voter -> current.contains(voter) || (confirmed && voter.equals(raft.self())));
     }
 
-    /** Whether this disk has stored a needless era. A term cannot be taken back, so it can follow the leader only as a stranger. */
+    /**
+     * Whether this disk has stored a needless era. A term cannot be taken back, so it can follow the leader only as a stranger.
+     * Only reports from after the era began count, since an earlier one may be the last word of the seat that was lost.
+     */
     boolean isStranded(long term, Position last) {
         long era = Era.of(term);
         if (era <= eraOf(last) || hasEntries(era, peers)) {
             return false;
         }
+        if (era != emptyEra) {
+            emptyEra = era;
+            emptyEraSince = context.now();
+        }
         return Rivals.workingLeaders(peers.present().stream()
-                        .filter(peer -> termsEra(peer) < era)
+                        .filter(peer -> termsEra(peer) < era && peer.answeredAfter() > emptyEraSince)
                         .toList())
                 .anyMatch(leader -> leader.report().disk().last().compareTo(last) >= 0);
     }
