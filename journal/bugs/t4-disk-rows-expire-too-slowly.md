@@ -6,7 +6,7 @@
 
 **Cause.** A table had one sweep in flight, of 2,048 rows, since each locked the start of the index and one shared note until it was published. So a slow commit set the rate, while writers had many commits on their way.
 
-**Fix.** Rows are listed without locks, and deleted by key after a second look at their deadlines. Eight such commits can be on their way, each with a note of its own.
+**Fix.** Rows are listed without locks, and deleted by key after a second look at their deadlines. Eight such commits can be on their way.
 
 **Test.** `ExpiryTest.diskRowsGoAsFastAsTheyComeThoughEachCommitIsSlow`.
 

@@ -74,7 +74,7 @@ final class Expirer {
         ByteSink writes = new ByteSink();
         Writes.append(writes, TableRef.NOTES, ExpiryClock.NOTE, time.newNote(), null);
         if (!hasNoted) {
-            ExpireRows.NOTES.forEach(key -> Writes.append(writes, TableRef.NOTES, key, ExpireRows.note(0), null));
+            Writes.append(writes, TableRef.NOTES, ExpireRows.NOTE, ExpireRows.note(0), null);
             hasNoted = true;
         }
         sequencer.commit(writes.toByteArray());

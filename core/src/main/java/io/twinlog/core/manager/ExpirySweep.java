@@ -26,8 +26,8 @@ final class ExpirySweep {
 
     private static final int DISK_ROWS = 1024;
 
-    /** The lanes before it are for rows that nobody had locked. */
-    private static final int WAITING_LANE = ExpireRows.DISK_LANES - 1;
+    /** Each delete that is on its way has a lane. Those before this one are for rows that nobody had locked. */
+    private static final int WAITING_LANE = 8;
 
     private final Table table;
     private final boolean onDisk;
@@ -115,7 +115,7 @@ final class ExpirySweep {
     private void delete(List<byte[]> keys, int lane) {
         ExpireRows page = newPage();
         busyLanes.set(lane);
-        ownCalls.run(page.delete(keys, lane), failure -> {
+        ownCalls.run(page.delete(keys), failure -> {
             busyLanes.clear(lane);
             if (lane == WAITING_LANE) {
                 return;

@@ -14,21 +14,12 @@ import io.twinlog.protocol.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds and deletes some of a table's rows whose time is up, the earliest first. It says afterwards what its last run met. */
 public final class ExpireRows {
-    /** So many disk commits that delete a table's rows can be on their way together, each in a lane of its own. */
-    public static final int DISK_LANES = 9;
-
-    /**
-     * The notes by which a watch knows an expiry. A disk commit keeps its note locked until it is published, so each lane has one, and the
-     * memory tables have the first.
-     */
-    public static final List<byte[]> NOTES = IntStream.rangeClosed(1, 1 + DISK_LANES)
-            .mapToObj(number -> Keys.encode(List.of(Value.of(-1), Value.of(number))))
-            .toList();
+    /** The row of {@link TableRef#NOTES} by which a watch knows an expiry. Nothing reads its value. */
+    public static final byte[] NOTE = Keys.encode(List.of(Value.of(-1), Value.of(1)));
 
     private static final int MOST_BYTES = 1 << 20;
 
@@ -88,7 +79,7 @@ public final class ExpireRows {
                     findDue(workspace, table, end(), mostRows);
                 }
                 more &= keys.size() > 0;
-                delete(workspace, table, keys, false, NOTES.getFirst());
+                delete(workspace, table, keys, false);
             }
         };
     }
@@ -108,18 +99,13 @@ public final class ExpireRows {
     }
 
     /** Deletes those of these rows that are still due, and waits for any locks on them. */
-    public Operation delete(List<byte[]> rowKeys, int lane) {
+    public Operation delete(List<byte[]> rowKeys) {
         return (workspace, _) -> {
             Table table = begin(workspace);
             if (table != null) {
                 KeyList keys = workspace.foundKeys;
                 rowKeys.forEach(key -> keys.add(key, 0, key.length));
-                delete(
-                        workspace,
-                        table,
-                        keys,
-                        true,
-                        NOTES.get(TableRef.of(table).onDisk() ? 1 + lane : 0));
+                delete(workspace, table, keys, true);
             }
         };
     }
@@ -135,7 +121,7 @@ public final class ExpireRows {
         return workspace.schema().withId(found.id());
     }
 
-    private void delete(Workspace workspace, Table table, KeyList keys, boolean mayHaveChanged, byte[] note) {
+    private void delete(Workspace workspace, Table table, KeyList keys, boolean mayHaveChanged) {
         TableRef rows = TableRef.of(table);
         Indexes indexes = new Indexes(table);
         ByteSink old = workspace.foundRow;
@@ -153,7 +139,7 @@ public final class ExpireRows {
         }
         more |= next < keys.size();
         if (bytes > 0) {
-            workspace.overwrite(TableRef.NOTES, note, note(dueMillis));
+            workspace.overwrite(TableRef.NOTES, NOTE, note(dueMillis));
         }
     }
 

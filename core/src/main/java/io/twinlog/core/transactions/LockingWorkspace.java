@@ -261,6 +261,9 @@ public final class LockingWorkspace extends WritingWorkspace {
         if (table.onDisk()) {
             lock(table, Span.prefix(key), true);
             keep(table, key, value, old);
+        } else if (table.equals(TableRef.NOTES)) {
+            // An expiry's note exists, keeps its size and is never read. A lock would make all disk tables take turns.
+            keep(table, key, value, value);
         } else {
             super.overwrite(table, key, value, old);
         }

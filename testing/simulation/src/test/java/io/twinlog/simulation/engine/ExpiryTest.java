@@ -368,7 +368,6 @@ class ExpiryTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "t4-many-tables-expire-in-turn", failsWith = "tables with an overdue row")
     void theRowsOfManyDiskTablesGoTogether() {
         List<String> tables = IntStream.range(0, 60).mapToObj(n -> "t" + n).toList();
         for (String table : tables) {
