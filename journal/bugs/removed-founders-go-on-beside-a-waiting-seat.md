@@ -7,7 +7,7 @@ It waited for them, but the other two took its answer for the last one that they
 
 **Cause.** A disk [waited for unknown seats](restored-founders-ignore-listed-seats.md) only if its own settings named them.
 
-**Fix.** A report names the listed seats that its sender knows nothing else of. A disk waits for those, and for the seats in the others' rosters, as for the unknown seats in its own settings.
+**Fix.** A report names the listed seats that its sender knows nothing else of. A disk waits for those, and for the seats in the others' later rosters, as for the unknown seats in its own settings.
 The rosters keep the wait going once the first node has heard the present seats, and is being rebuilt. The field ends the report, where 0.4.0 ignores it, and is left out when it is empty.
 
 **Tests.** In `OldMachinesTest`: `removedFoundersWaitForTheSeatsThatOnlyAnothersSettingsKnow` and `aWaitForASeatThatOneNodeListsByMistakeCanBeEnded`. It was also run on real processes, with and without `--disk-restored`.

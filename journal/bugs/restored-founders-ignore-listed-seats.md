@@ -15,4 +15,4 @@ The other two started seconds later on intact disks, and were set aside as forke
 
 **Rejected.** Waiting for every listed seat would stop each cluster whose settings still name a removed one.
 
-**Limit.** A seat that was removed before the snapshot, and added again under the same name after it, is not awaited.
+**Limit.** A seat [whose name the folder knows](restored-founders-pass-over-known-names.md) is awaited only by a disk that is known to be old.

@@ -126,6 +126,48 @@ class OldMachinesTest {
         assertThat(read("a", DISK)).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void restoredFoundersWaitForListedSeatsThatWereRemovedAndAddedAgain(int withNewSettings) {
+        List<SimulatedNode> founders = addRemovedSeatsAgainAndPutTheFoundersBack();
+        founders.subList(withNewSettings, 3).forEach(node -> list(node, founders));
+
+        founders.forEach(OldCopies::startRestored);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(founders.getLast().node().cluster().status().awaitedSeats()).containsExactly("n4", "n5");
+        cluster.nodes().forEach(SimulatedNode::start);
+        cluster.awaitReady(cluster.nodes());
+        assertThat(read("a", DISK)).isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug(journal = "restored-founders-pass-over-known-names", failsWith = "the founders in secret")
+    void soDoFoundersThatAreRestoredInSecret() {
+        List<SimulatedNode> founders = addRemovedSeatsAgainAndPutTheFoundersBack();
+
+        founders.forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(founders).as("the founders in secret").noneMatch(SimulatedNode::ready);
+    }
+
+    /** Leaves every node stopped, and the founders with folders that lack the second commit. */
+    private List<SimulatedNode> addRemovedSeatsAgainAndPutTheFoundersBack() {
+        start(1, 3);
+        List<SimulatedNode> founders = cluster.nodes();
+        growToFiveAndListThemAll();
+        cluster.await(cluster.changeSeats(founders.getFirst(), founders));
+        cluster.runFor(2 * SECOND);
+        List<Runnable> snapshots = founders.stream().map(OldCopies::take).toList();
+        growToFiveAndListThemAll();
+        cluster.await(increment(cluster.connect(), "a", DISK));
+        cluster.runFor(SECOND);
+        cluster.nodes().forEach(SimulatedNode::cutPower);
+        snapshots.forEach(Runnable::run);
+        return founders;
+    }
+
     enum Return {
         DECLARED_RESTORED,
         RESTORED_IN_SECRET,

@@ -6,6 +6,7 @@ import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.Boots;
 import io.twinlog.core.cluster.messages.DiskReport;
+import io.twinlog.core.cluster.messages.DiskTestimony.Trust;
 import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.core.cluster.messages.Sighting;
 import io.twinlog.raft.Configuration;
@@ -29,8 +30,6 @@ final class BootCheck {
      * smaller cluster, or of this one before it grew, and only those seats can tell.
      */
     final boolean amongStrangers;
-    /** The seats in the settings that have never taken part, as far as this folder knows. They may have been added since. */
-    final List<String> strangers;
 
     private final Context context;
     private final Peers peers;
@@ -53,17 +52,28 @@ final class BootCheck {
                                 .map(seen -> seen.disk().seat()))
                 .flatMap(seats -> seats)
                 .toList();
-        this.strangers = Seat.names(context.settings.seats()).stream()
-                .filter(this::isStranger)
-                .toList();
         Predicate<String> heardOf = seat -> known.contains(seat)
                 || sightings.stream().anyMatch(seen -> seen.disk().seat().equals(seat));
         this.amongStrangers =
                 voters.contains(disk) && !Roster.first(context.settings.seats()).hasMajority(heardOf);
     }
 
-    boolean isStranger(String seat) {
-        return !known.contains(seat);
+    /**
+     * Whether a listed seat may have been added since this folder was copied. A name that the folder knows is taken for a
+     * removed seat's, unless a folder is known to be old: the name may have been given again.
+     */
+    boolean mayBeNew(String seat, boolean old) {
+        return old || !known.contains(seat);
+    }
+
+    /** The listed seats that may be new, beyond the roster. The other seats' settings may be as old as their folders. */
+    List<String> strangersToTell() {
+        boolean anyOld = witnesses().stream()
+                .anyMatch(peer -> peer.report().diskTestimony().trust() == Trust.OLD);
+        List<String> seated = peers.seatsNotRemoved();
+        return Seat.names(context.settings.seats()).stream()
+                .filter(seat -> !seated.contains(seat) && mayBeNew(seat, anyOld))
+                .toList();
     }
 
     /** Why the disk must be an old copy, or null. A node that was out of reach at the start may tell much later. */

@@ -127,13 +127,8 @@ public final class DiskSide {
                 led || highestEpoch <= context.roster().epoch().number() ? 0 : highestEpoch);
     }
 
-    /** The listed seats that this node knows nothing else of. The other seats' settings may be as old as their folders. */
     public List<String> strangers() {
-        return bootCheck == null
-                ? List.of()
-                : bootCheck.strangers.stream()
-                        .filter(seat -> !context.roster().allSeats().contains(seat))
-                        .toList();
+        return bootCheck == null ? List.of() : bootCheck.strangersToTell();
     }
 
     /** Null unless the disk has been read, and belongs to the cluster's history. */

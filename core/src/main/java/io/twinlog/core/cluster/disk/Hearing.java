@@ -44,7 +44,7 @@ final class Hearing {
     private final List<String> seats;
     private final Log own;
     private final boolean amongStrangers;
-    /** The seats that this folder has never known, and that the settings or another seat name. */
+    /** The seats that the settings or another seat name, and that may have been added since this folder was copied. */
     private final List<String> strangers;
 
     private final Predicate<Peer> knowsOurBoot;
@@ -79,14 +79,21 @@ final class Hearing {
                 .filter(peer ->
                         peer.inOurCluster() && peer.standing().diskPhase().holdsLog())
                 .toList();
-        Stream<String> named = answering.stream()
+        Stream<String> told = answering.stream()
                 .filter(peer -> seats.contains(peer.seat) && !peer.hasOtherHistory())
-                .map(Peer::report)
-                .flatMap(report -> Stream.concat(report.strangers().stream(), report.roster().allSeats().stream()));
-        this.strangers = Stream.concat(boot.strangers.stream(), named.filter(boot::isStranger))
+                .flatMap(peer -> laterSeats(peer.report()));
+        this.strangers = Stream.concat(Seat.names(context.settings.seats()).stream(), told)
+                .filter(seat -> boot.mayBeNew(seat, trust == Trust.OLD))
                 .toList();
         // A minority cannot go on whatever it is told, and must not remember a word that it could not act on.
         this.declaredLost = !declared.isEmpty() && canElect() ? declared : List.of();
+    }
+
+    /** A later roster may be one that we do not take at second hand. That of a blank disk is its node's list of seats. */
+    private Stream<String> laterSeats(Report report) {
+        boolean later = report.charter() == null
+                || report.roster().revision() > context.roster().revision();
+        return Stream.concat(report.strangers().stream(), later ? report.roster().allSeats().stream() : Stream.empty());
     }
 
     /** Whether the disks that have answered could elect the newest log, once the old ones go on. */

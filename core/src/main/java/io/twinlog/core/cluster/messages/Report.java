@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param departure this and what follows are sent only when they say something. Release 0.4 ignores them
  * @param diskRefuses whether its disk is full or hung, and has not been found to take writes again
  * @param silence its setting for a leader's silence, in nanoseconds
- * @param strangers the seats in its settings that neither its folder nor its roster knows
+ * @param strangers the seats in its settings that its roster lacks, and that may have been added since
  */
 public record Report(
         @Nullable Charter charter,
