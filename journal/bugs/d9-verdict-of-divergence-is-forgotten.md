@@ -7,4 +7,4 @@
 - **Fix.** The node notes its disk's id in memory and in both stores, and spoils its count of flushes. The other seats remember it too, as a sighting that no log can match (`Sighting.OUTVOTED`).
   Both the node and the lock manager start that sighting, and each seat flushes it. A disk that starts against it [gives up its vote](seats-lost-pardons-an-outvoted-disk.md), and one that is in use is convicted.
 - **Tests.** In `FailingDisksTest`: `aDiskThatWasFoundToDifferDoesNotForgetIt` and `theOtherSeatsRememberAVerdictThatNeverReachedItsDisk`. Also `DivergenceTest.aNodeThatMissesItsVerdictIsRebuiltAllTheSame`.
-- **Cost.** No new format. Below feature level 4 the lock manager starts no such sighting, since a running node of 0.4.0 would keep the rows that it had cached.
+- **Cost.** No new format. A verdict on a node of 0.4.0 is [held back](verdicts-are-missed-at-level-3.md) while its process runs.

@@ -2,6 +2,7 @@
 
 - **Found by** an independent test of the core.
 - **How it showed.** On 0.4.0 a seat was added, another stopped, and the first removed again. The rest rebooted into 0.5.0, and went on after `seats lost`. The stopped seat returned on its intact folder, and called the others "of another history" for good.
-- **Cause,** from reading. `Peer.changedSeatsWithout` needs a mark to see that the seats changed back, and changes below feature level 4 leave none. The rosters' revisions might tell.
-- **Fix.** None was tried.
-- **Test.** `SeatsChangedBackTest`, which is expected to fail.
+- **Cause.** `Peer.changedSeatsWithout` needs a mark to see that the seats changed back, and changes below feature level 4 leave none. The rosters' revisions cannot tell, since an era makes them jump.
+- **An attempt that failed.** The seat followed an era that had taken over a log at least as long as its own commits. That ended this bug. But founders that ran on from snapshots from before the growth look just the same, and a seat with commits that they lacked then followed them too.
+  Waiting loses nothing, so the change was left out. `SeatsChangedBackTest.seatsDoNotFollowFoundersThatRanOnFromBeforeTheGrowth` fails with it.
+- **Test.** `SeatsChangedBackTest.aSeatThatMissedTheRemovalRejoinsAfterAnEra`, which is expected to fail.

@@ -6,4 +6,4 @@
 - **Fix.** The lock manager sends all verdicts as it reaches them.
 - **Test.** `DivergenceTest.twoNodesWithDifferentWrongMemoryTablesAreBothRebuilt`
 - **Cost.** None. The message is that of 0.4.0.
-- **Its limit.** A node that has not heard its verdict, as when the message is lost, still gives copies. So does any node whose wrong row has not been found.
+- **Its limit.** A node gives copies until it hears its verdict, which for a disk any seat passes on. So does [a node whose wrong row has not been found](a-copy-gives-a-wrong-row-a-majority.md).

@@ -16,11 +16,16 @@ import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.ClusterSettings.Sizes;
 import io.twinlog.core.integrity.IntegrityStatus;
 import io.twinlog.core.integrity.VerifyReport;
 import io.twinlog.core.integrity.VerifyReport.Outcome;
+import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.memory.MemoryTable;
 import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.node.NodeSettings;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.state.DiskKeys;
 import io.twinlog.core.state.DiskState;
 import io.twinlog.core.state.MemoryTables;
@@ -31,11 +36,13 @@ import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.checks.Agreement;
+import io.twinlog.simulation.world.Disk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +53,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Tables are changed behind their node's back. Each has an index, and is many slices or pages long. */
 class DivergenceTest {
     private static final int ROWS = 3000;
+    private static final Sizes SHORT_DISK_LOG = new Sizes(1 << 20, 1 << 16, 1 << 20, 1 << 16, 1 << 16, 200 << 20);
 
     enum Victim {
         FOLLOWER,
@@ -61,7 +69,11 @@ class DivergenceTest {
 
     @BeforeEach
     void start() {
-        cluster = SimulatedCluster.start(1, 3);
+        startWith(settings -> settings);
+    }
+
+    private void startWith(UnaryOperator<ClusterSettings> change) {
+        cluster = SimulatedCluster.start(1, 3, node -> new NodeSettings(change.apply(node), EngineSettings.DEFAULT));
         replica = cluster.addReplica();
         replica.start();
         db = cluster.connect();
@@ -182,6 +194,38 @@ class DivergenceTest {
         cluster.awaitReady(cluster.nodes());
         assertThat(victim.tableDisk().rows().get(row.getKey())).isEqualTo(right);
         assertThat(victim.tableDisk().kept()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"it is killed", "the lock manager is killed"})
+    void aMissedVerdictIsRememberedAtTheOldLevelToo(String how) {
+        cluster.close();
+        startWith(settings -> settings.withHighestLevel(FeatureLevel.RELEASE_0_4));
+        aNodeThatMissesItsVerdictIsRebuiltAllTheSame(how);
+    }
+
+    @Test
+    @KnownBug(journal = "a-copy-gives-a-wrong-row-a-majority", failsWith = "the row on the seat that was right")
+    void aCopyGivesAWrongDiskRowNoMajority() {
+        cluster.close();
+        startWith(settings -> settings.with(SHORT_DISK_LOG));
+        SimulatedNode right = cluster.awaitLeader();
+        List<SimulatedNode> others = cluster.nodesExcept(List.of(right, replica));
+        Map.Entry<byte[], byte[]> row = lastDiskRow(right, table(DISK).id());
+        others.getFirst().tableDisk().tamper(row.getKey(), changed(row.getValue()));
+        SimulatedNode replaced = others.getLast();
+        replaced.kill();
+        replaced.disks().forEach(Disk::wipe);
+        replaced.start();
+        cluster.awaitReady(cluster.nodes());
+
+        cluster.verify();
+        cluster.runFor(2 * SECOND);
+        cluster.awaitReady(cluster.nodes());
+
+        assertThat(right.tableDisk().rows().get(row.getKey()))
+                .as("the row on the seat that was right")
+                .isEqualTo(row.getValue());
     }
 
     @Test

@@ -4,6 +4,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterSettings.Sizes;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.NodeSettings;
@@ -27,7 +28,6 @@ class SeatsChangedBackTest {
     @KnownBug(journal = "seats-that-changed-back-on-0-4", failsWith = "the lost seat has rejoined")
     void aSeatThatMissedTheRemovalRejoinsAfterAnEra() {
         List<SimulatedNode> first = cluster.nodes();
-        List<SimulatedNode> left = first.subList(0, 2);
         SimulatedNode lost = first.getLast();
         cluster.addJoiner(first).start();
         cluster.await(cluster.changeSeats(first.getFirst(), cluster.nodes()));
@@ -36,7 +36,53 @@ class SeatsChangedBackTest {
         lost.kill();
         cluster.await(cluster.changeSeats(first.getFirst(), first));
         cluster.nodes().forEach(SimulatedNode::cutPower);
-        for (SimulatedNode node : first) {
+        upgradeAndGoOnWithout(lost);
+
+        lost.start();
+        cluster.runFor(30 * SECOND);
+
+        assertThat(lost.ready()).as("the lost seat has rejoined").isTrue();
+    }
+
+    /** To the seats that are left, this looks just like a change back. */
+    @Test
+    void seatsDoNotFollowFoundersThatRanOnFromBeforeTheGrowth() {
+        List<SimulatedNode> first = cluster.nodes();
+        List<SimulatedNode> restored = first.subList(0, 2);
+        var _ = Scripts.connectAndCreateTables(cluster);
+        List<Runnable> snapshots = restored.stream().map(OldCopies::take).toList();
+        cluster.addJoiner(first).start();
+        cluster.await(cluster.changeSeats(first.getFirst(), cluster.nodes()));
+        cluster.awaitReady(cluster.nodes());
+        write("grown", 1);
+        cluster.runFor(SECOND);
+        List<SimulatedNode> intact = cluster.nodesExcept(restored);
+        cluster.nodes().forEach(SimulatedNode::cutPower);
+        snapshots.forEach(Runnable::run);
+        restored.forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+        cluster.await(cluster.declareLost(restored.getFirst(), List.of(first.getLast())));
+        cluster.awaitReady(restored);
+        write("restored", 100);
+        restored.forEach(SimulatedNode::cutPower);
+        upgradeAndGoOnWithout(first.getLast());
+
+        intact.forEach(SimulatedNode::start);
+        cluster.runFor(30 * SECOND);
+
+        assertThat(intact).noneMatch(SimulatedNode::ready);
+    }
+
+    private void write(String key, int times) {
+        Twinlog db = cluster.connect();
+        for (int i = 0; i < times; i++) {
+            cluster.await(Scripts.increment(db, key, Scripts.DISK));
+        }
+    }
+
+    private void upgradeAndGoOnWithout(SimulatedNode lost) {
+        List<SimulatedNode> left = cluster.nodes().subList(0, 2);
+        for (SimulatedNode node : cluster.nodes()) {
             node.setSettings(new NodeSettings(
                     node.settings().cluster().withHighestLevel(FeatureLevel.HIGHEST), EngineSettings.DEFAULT));
         }
@@ -44,10 +90,5 @@ class SeatsChangedBackTest {
         cluster.runFor(5 * SECOND);
         cluster.await(cluster.declareLost(left.getFirst(), List.of(lost)));
         cluster.awaitReady(left);
-
-        lost.start();
-        cluster.runFor(30 * SECOND);
-
-        assertThat(lost.ready()).as("the lost seat has rejoined").isTrue();
     }
 }

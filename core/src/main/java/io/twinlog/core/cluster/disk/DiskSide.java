@@ -14,7 +14,6 @@ import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPull;
 import io.twinlog.core.cluster.messages.RaftCodec;
 import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.core.cluster.messages.Vouching;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.WriteBatch;
@@ -124,7 +123,8 @@ public final class DiskSide {
                 trust.wantedEntry(),
                 eraEnds(),
                 led ? 0 : context.ports.clock().wallMillis(),
-                led || highestEpoch <= context.roster().epoch().number() ? 0 : highestEpoch);
+                led || highestEpoch <= context.roster().epoch().number() ? 0 : highestEpoch,
+                true);
     }
 
     public List<String> strangers() {
@@ -257,11 +257,8 @@ public final class DiskSide {
         return ids;
     }
 
-    /** A running node of release 0.4 would give up its disk for this, and keep the rows that it has cached from it. */
     public void noteOutvoted(String seat, long diskId) {
-        if (context.levels.current() >= FeatureLevel.RELEASE_0_5) {
-            witness.noteOutvoted(new Member(seat, diskId));
-        }
+        witness.noteOutvoted(seat, diskId);
     }
 
     /** Whether the disk is in use although another seat remembers a verdict against it. */

@@ -14,6 +14,7 @@ import java.util.List;
  * @param eraEnds the last entry of the sender's log before each era that it has entered
  * @param wallMillis the sender's clock while it knows no lock manager, and otherwise zero
  * @param forgottenEpoch the highest epoch that the sender's machine has known, if that is above its roster's, or zero
+ * @param told false if the sender runs release 0.4, and says none of this
  */
 public record Vouching(
         boolean confirmed,
@@ -21,7 +22,8 @@ public record Vouching(
         long wantedEntry,
         List<Position> eraEnds,
         long wallMillis,
-        long forgottenEpoch) {
+        long forgottenEpoch,
+        boolean told) {
     private static final int CONFIRMED = 1;
     /** Most reports have no eras and no clock, and full links need every byte. */
     private static final int HAS_MORE = 2;
@@ -47,7 +49,7 @@ public record Vouching(
     /** A node of 0.4.0 does not say. Its doubt is over once it has caught up with a leader. */
     static Vouching read(ByteSource in, Standing standing) {
         if (!in.hasRemaining()) {
-            return new Vouching(standing.diskCaughtUp(), false, 0, List.of(), 0, 0);
+            return new Vouching(standing.diskCaughtUp(), false, 0, List.of(), 0, 0, false);
         }
         int flags = in.readByte();
         boolean hasMore = (flags & HAS_MORE) != 0;
@@ -57,6 +59,7 @@ public record Vouching(
                 in.readVarLong(),
                 hasMore ? in.readList(RaftCodec::readPosition) : List.of(),
                 hasMore ? in.readLong() : 0,
-                (flags & HAS_EPOCH) != 0 ? in.readVarLong() : 0);
+                (flags & HAS_EPOCH) != 0 ? in.readVarLong() : 0,
+                true);
     }
 }
