@@ -59,6 +59,11 @@ final class Confirmations {
             if (awaited.isEmpty() || (!askerKeepsItsRights && !answers.contains(Answer.NOT_YET))) {
                 return;
             } else if (System.nanoTime() - end > 0) {
+                if (!askerKeepsItsRights) {
+                    awaited.keySet()
+                            .removeIf(seat ->
+                                    Objects.requireNonNull(asked.get(seat)).join() == Answer.REFUSES_THE_ASKER);
+                }
                 throw unconfirmed(String.join(", ", awaited.keySet()));
             }
             Thread.sleep(CredentialReader.REFRESH_MILLIS);

@@ -15,8 +15,8 @@ class ConfirmationsTest {
     private static void await(String first, String second) throws InterruptedException {
         Confirmations.await(
                 Map.of("n1", first, "n2", second),
-                address -> address.equals("obeys")
-                        ? CompletableFuture.completedFuture(true)
+                address -> !address.equals("refuses")
+                        ? CompletableFuture.completedFuture(address.equals("obeys"))
                         : CompletableFuture.failedFuture(TwinlogException.of(ErrorCode.UNAUTHENTICATED, "unknown")),
                 Duration.ZERO);
     }
@@ -24,6 +24,11 @@ class ConfirmationsTest {
     @Test
     void aSeatThatDoesNotKnowATokenWhichOthersTakeHasConfirmedNothing() {
         assertThatThrownBy(() -> await("obeys", "refuses")).hasMessageContaining("not confirmed by n2");
+    }
+
+    @Test
+    void aSeatThatRefusesAnAskerWhoRevokedItselfIsNotNamedWithOneThatLags() {
+        assertThatThrownBy(() -> await("refuses", "lags")).hasMessageContaining("not confirmed by n2.");
     }
 
     @Test

@@ -236,6 +236,12 @@ class RevocationTest {
             run(new CommandLine(new CredentialsCommand()), "grant good read:clients" + asRoot(restored));
             assertThat(staleRead(seat.getFirst(), leaked)).isEqualTo(503);
             assertThat(said).contains("credentials confirm");
+            try (Twinlog asked = Twinlog.options(restored.seatAddresses())
+                    .tokenFile(folder.resolve("root.token"))
+                    .timeout(PATIENCE)
+                    .connect()) {
+                assertThat(new Operator(asked).status().join().waitingFor()).contains("credentials confirm");
+            }
 
             for (String command : List.of("revoke revoked-later", "confirm")) {
                 run(new CommandLine(new CredentialsCommand()), command + asRoot(restored));

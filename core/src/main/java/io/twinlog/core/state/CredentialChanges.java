@@ -3,25 +3,37 @@ package io.twinlog.core.state;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Version;
 import org.jspecify.annotations.Nullable;
 
 /** Tells from the publishes alone whether the credentials have changed, so that a node knows it even if it cannot use its disk. */
 public final class CredentialChanges {
     public static final String TABLE = "_credentials";
 
+    /** Hears of each row that is written, before any caller can see a row that was written after it. */
+    public interface RowListener {
+        void onRow(byte[] key, boolean deleted, Version version);
+    }
+
     private Schema knownSchema = Schema.EMPTY;
     private @Nullable Table table;
     private Object latest = new Object();
     private Runnable listener = () -> {};
+    private @Nullable RowListener rowListener;
 
     /** The listener runs at each change, before any caller can see a row that was written after it. */
     public void listen(Runnable newListener) {
         listener = newListener;
     }
 
+    public void listenForRows(RowListener newListener) {
+        rowListener = newListener;
+    }
+
     /** For the tables that replace these. */
     public void passListenerTo(CredentialChanges successor) {
         successor.listener = listener;
+        successor.rowListener = rowListener;
     }
 
     /** Stands for the last change. It equals no other, of this or any other copy of the tables. */
@@ -41,12 +53,18 @@ public final class CredentialChanges {
         }
     }
 
-    void onWrites(ByteSource writes) {
+    void onWrites(ByteSource writes, long epoch, long position) {
+        boolean changed = false;
         for (Writes write = new Writes(writes); table != null && write.next(); ) {
             if (write.tableId() == table.id()) {
-                onChange();
-                return;
+                changed = true;
+                if (rowListener != null) {
+                    rowListener.onRow(write.key(), write.valueLength() == Writes.NONE, new Version(epoch, position));
+                }
             }
+        }
+        if (changed) {
+            onChange();
         }
     }
 

@@ -179,7 +179,7 @@ public final class MemoryState {
             tables.createMissing(shut, schema);
         }
         credentialChanges.onSchema(schema);
-        credentialChanges.onWrites(writes.rest());
+        credentialChanges.onWrites(writes.rest(), epoch(), at);
         diskRows.publish(shut, diskIndex, writes);
     }
 

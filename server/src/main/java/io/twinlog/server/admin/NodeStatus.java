@@ -111,9 +111,12 @@ public record NodeStatus(
         LockManager manager = lockManager(node, cluster, engine);
         boolean serving = node.ready() && manager != null;
         String unread = credentials == null ? "" : credentials.obstacleToReadiness();
+        String notice = credentials == null ? "" : credentials.notice();
         // No new caller can connect to a node whose certificate has expired.
         boolean ready = serving && unread.isEmpty() && !security.hasExpired();
-        String waitingFor = serving ? unread : security.explain(node.cluster().whyUnavailable());
+        String waitingFor = serving
+                ? (unread.isEmpty() ? notice : unread)
+                : security.explain(node.cluster().whyUnavailable());
         String restartObstacle = security.restartObstacle(cluster.seats());
         LinkStatus links = cluster.links();
         Runtime jvm = Runtime.getRuntime();

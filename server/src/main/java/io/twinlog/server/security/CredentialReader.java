@@ -9,11 +9,13 @@ import io.twinlog.core.worker.LocalCaller;
 import io.twinlog.core.worker.Worker;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Results;
 import io.twinlog.protocol.StepResult;
+import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
@@ -39,6 +41,7 @@ public final class CredentialReader {
 
     private static final Logger LOG = LoggerFactory.getLogger(CredentialReader.class);
     private static final int TIMEOUT_MILLIS = 5_000;
+    private static final String NO_SEAT = "this node has no seat in the cluster";
 
     /** A longer gap between two refreshes means that the process was paused. */
     private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2 * REFRESH_MILLIS);
@@ -68,6 +71,9 @@ public final class CredentialReader {
     private Standing beingRead = standing;
     private @Nullable Object changeRead;
     private int unreadMillis;
+    /** How long the present read has taken, with all its pages. */
+    private int readMillis;
+
     private volatile Version safeThrough = new Version(0, 0);
 
     // Only the loop writes these.
@@ -85,6 +91,9 @@ public final class CredentialReader {
         this.isReplica = isReplica;
         found = new CredentialRows(credentials::shared);
         running.engine().memory().credentialChanges().listen(this::onChange);
+        if (isReplica) {
+            running.engine().memory().credentialChanges().listenForRows(this::onRowAtReplica);
+        }
     }
 
     /** Returns true once this node takes no token of that credential as it was before the version. Any thread may call it. */
@@ -95,9 +104,22 @@ public final class CredentialReader {
     private synchronized void onChange() {
         long now = clock.nowNanos();
         if (now - refreshedAt > PAUSE_NANOS || now - awayAt < RETURN_NANOS) {
-            lateChanges++;
-            credentials.bar(Credentials.UNREAD);
+            barUntilRead();
         }
+    }
+
+    /** No command tells a replica of a change, and it cannot know how late its feed is. */
+    private void onRowAtReplica(byte[] key, boolean deleted, Version change) {
+        if (Keys.decode(key).getFirst() instanceof Value.Text(String name)
+                && !credentials.withhold(name, change)
+                && deleted) {
+            barUntilRead();
+        }
+    }
+
+    private synchronized void barUntilRead() {
+        lateChanges++;
+        credentials.bar(Credentials.UNREAD);
     }
 
     /**
@@ -109,8 +131,15 @@ public final class CredentialReader {
         return joining ? Credentials.UNREAD : "";
     }
 
+    /** What the operator must do before a ready node takes tokens, or empty. */
+    public String notice() {
+        return credentials.areBarredFor(CredentialRows.AWAITING_CONFIRMATION)
+                ? "only the root token works, because " + CredentialRows.AWAITING_CONFIRMATION
+                : "";
+    }
+
     private void noteWhetherJoining() {
-        joining = !running.ready() || (joining && credentials.areUnread());
+        joining = !running.ready() || (joining && credentials.areBarredFor(Credentials.UNREAD, NO_SEAT));
     }
 
     /** Runs on the loop. */
@@ -136,6 +165,7 @@ public final class CredentialReader {
 
     private void refresh(Standing now) {
         standing = now;
+        readMillis = reading ? Math.min(readMillis, GRACE_MILLIS) + REFRESH_MILLIS : 0;
         if (now.change.equals(changeRead)) {
             safeThrough = now.applied;
             credentials.onReadThrough(now.applied);
@@ -143,14 +173,18 @@ public final class CredentialReader {
             unreadMillis = Math.min(unreadMillis, GRACE_MILLIS) + REFRESH_MILLIS;
         }
         if (isBarred()) {
-            credentials.bar(now.removed ? "this node has no seat in the cluster" : Credentials.UNREAD);
-            safeThrough = now.applied;
+            credentials.bar(now.removed ? NO_SEAT : Credentials.UNREAD);
+            // A read that is in time ends the bar, and may lack a change that came after it began.
+            if (!reading || isReadLate()) {
+                safeThrough = now.applied;
+            }
             // They must be read again even if nothing changes, for the case that the node gets a seat.
             changeRead = null;
         }
         if (reading ? ++refreshesWaited * REFRESH_MILLIS > TIMEOUT_MILLIS : !now.change.equals(changeRead)) {
             found = new CredentialRows(credentials::shared);
             beingRead = now;
+            readMillis = 0;
             readPage(Map.of());
         }
     }
@@ -159,9 +193,15 @@ public final class CredentialReader {
         return standing.removed || unreadMillis > GRACE_MILLIS;
     }
 
+    private boolean isReadLate() {
+        return readMillis > GRACE_MILLIS;
+    }
+
     private void onRead(CredentialRows rows) {
         // Each change has the whole grace, or a stream of them would bar a node that keeps up.
-        unreadMillis = unreadMillis > GRACE_MILLIS && !standing.change.equals(beingRead.change) ? unreadMillis : 0;
+        if (unreadMillis <= GRACE_MILLIS || !isReadLate() || standing.change.equals(beingRead.change)) {
+            unreadMillis = 0;
+        }
         // What a barred node reads takes no effect, so it must be read again.
         changeRead = isBarred() ? null : beingRead.change;
         if (rows.isOverfull()) {

@@ -82,8 +82,8 @@ public final class Credentials implements Authenticator {
         replace(List.of(), reason);
     }
 
-    synchronized boolean areUnread() {
-        return barred.equals(UNREAD);
+    synchronized boolean areBarredFor(String... reasons) {
+        return List.of(reasons).contains(barred);
     }
 
     /** Sends a credential's tokens to other nodes until {@link #onReadThrough} that version. False if too many are waiting so. */

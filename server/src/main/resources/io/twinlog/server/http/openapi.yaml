@@ -432,7 +432,7 @@ components:
       properties:
         node: {type: string}
         ready: {type: boolean}
-        waitingFor: {type: string, description: Why this node is not ready}
+        waitingFor: {type: string, description: Why this node is not ready or takes only the root token}
         awaitedSeats: {type: array, items: {type: string}, description: The absent seats that the cluster waits for. Declaring them lost ends the wait}
         epoch: {$ref: "#/components/schemas/Count"}
         lockManager: {oneOf: [{$ref: "#/components/schemas/LockManager"}, {type: "null"}]}

@@ -15,6 +15,7 @@ import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.SecurityStatus;
@@ -32,7 +33,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,11 +67,7 @@ class RevokedTokensTest {
         cluster.nodes().forEach(this::followCredentials);
         db = cluster.connect();
         cluster.await(db.tables().createAsync(Credential.TABLE));
-        Steps steps = new Steps();
-        for (String name : List.of("leaked", "good")) {
-            steps.put(TABLE, with("name", name).and("hash", Tokens.hash(name)).and("rights", "read:*"));
-        }
-        cluster.await(db.runAsync(steps));
+        add(List.of("leaked", "good"));
         cluster.runFor(5 * SECOND);
         assertThat(cluster.nodes()).allMatch(node -> takes(node, "leaked"));
     }
@@ -100,6 +99,22 @@ class RevokedTokensTest {
         assertThat(takes(away, "leaked")).isFalse();
     }
 
+    @Test
+    void aReplicaThatMissedNoLookRefusesTheTokenBeforeItHasAnyLaterRow() {
+        cluster.isolate(List.of(replica));
+        Version revoked = delete("leaked");
+        cluster.runFor(SECOND / 2);
+        assertThat(replica.ready()).isTrue();
+        cluster.heal();
+
+        cluster.await(
+                "it has the revocation",
+                () -> replica.node().engine().status().applied().compareTo(revoked) >= 0);
+        assertThat(takes(replica, "leaked")).as("it takes the revoked token").isFalse();
+        add(List.of("leaked"));
+        cluster.await("it takes a credential of that name again", () -> takes(replica, "leaked"));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"one seat is killed", "the replica is killed", "all are killed", "all lose power"})
     void nodesTakeGoodTokensFromTheMomentThatTheyAreReadyAgain(String how) {
@@ -124,6 +139,36 @@ class RevokedTokensTest {
         cluster.runFor(SECOND);
         assertThat(cluster.nodes()).noneMatch(node -> takes(node, "leaked"));
         assertThat(closed).isEmpty();
+    }
+
+    @Test
+    void aBarEndsThoughEachReadMeetsAChangeAndNoConfirmedRevocationIsUndone() {
+        List<String> devices =
+                IntStream.range(0, 200).mapToObj(number -> "device" + number).toList();
+        add(devices);
+        // With a second page, the first grows stale while the read goes on.
+        add(IntStream.range(0, Limits.SCAN_ROWS)
+                .mapToObj(number -> "later" + number)
+                .toList());
+        cluster.runFor(SECOND);
+        SimulatedNode slow = follower();
+        slow.tableDisk().setScanTime(SECOND);
+        Map<String, Version> revoked = new HashMap<>();
+        Consumer<BooleanSupplier> revokeUntil = done -> {
+            do {
+                assertThat(revoked).as("the changes so far").hasSizeLessThan(devices.size());
+                String device = devices.get(revoked.size());
+                revoked.put(device, delete(device));
+            } while (!cluster.world().runUntil(done, 100 * MILLISECOND));
+        };
+        revokeUntil.accept(() -> !takes(slow, "good"));
+        slow.tableDisk().setScanTime(200 * MILLISECOND);
+        revokeUntil.accept(() -> takes(slow, "good"));
+
+        CredentialReader reader = Objects.requireNonNull(readers.get(slow));
+        revoked.forEach((device, version) -> assertThat(reader.obey(device, version) && !takes(slow, device))
+                .as("%s is refused", device)
+                .isTrue());
     }
 
     @Test
@@ -215,10 +260,10 @@ class RevokedTokensTest {
         followCredentials(joiner);
         cluster.runFor(5 * SECOND);
         List<SimulatedNode> grown = cluster.nodesExcept(List.of(replica));
-        assertThat(cluster.await(cluster.changeSeats(cluster.awaitLeader(), grown))
-                        .done())
-                .isTrue();
-        cluster.runFor(2 * SECOND);
+        var change = cluster.changeSeats(cluster.awaitLeader(), grown);
+        boolean refused = cluster.world().runUntil(() -> !takes(joiner, "good") && saysReady(joiner), 2 * SECOND);
+        assertThat(refused).as("a ready node refuses the token").isFalse();
+        assertThat(cluster.await(change).done()).isTrue();
         assertThat(takes(joiner, "good")).isTrue();
     }
 
@@ -227,6 +272,14 @@ class RevokedTokensTest {
                 .filter(seat -> seat != cluster.awaitLeader())
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private void add(List<String> names) {
+        Steps steps = new Steps();
+        for (String name : names) {
+            steps.put(TABLE, with("name", name).and("hash", Tokens.hash(name)).and("rights", "read:*"));
+        }
+        cluster.await(db.runAsync(steps));
     }
 
     private Version delete(String name) {
