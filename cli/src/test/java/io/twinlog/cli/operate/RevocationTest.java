@@ -240,7 +240,11 @@ class RevocationTest {
                     .tokenFile(folder.resolve("root.token"))
                     .timeout(PATIENCE)
                     .connect()) {
-                assertThat(new Operator(asked).status().join().waitingFor()).contains("credentials confirm");
+                Operator operator = new Operator(asked);
+                assertThat(Waiting.until(
+                                () -> operator.status().join().waitingFor().contains("credentials confirm"), PATIENCE))
+                        .as("the status names the command")
+                        .isTrue();
             }
 
             for (String command : List.of("revoke revoked-later", "confirm")) {
