@@ -13,6 +13,11 @@ public interface ClientConnection {
     /** True while the client is not taking its replies, or the node has no room for more. */
     boolean congested();
 
+    /** Whether it may be sent one answer that it asks for. Others' unread replies seldom stand in the way of that. */
+    default boolean hasRoomForAnswer() {
+        return !congested();
+    }
+
     /** Who authenticated, or empty when no credentials are needed. Clients' records and leases belong to it. */
     String principal();
 

@@ -140,7 +140,8 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
             watchStarts.add(link, call, watch, isWhole());
             return true;
         } else if (call.request().command() instanceof Command.ReadPastTables read) {
-            link.accept(PastTablesAnswer.to(call.request().sequence(), read, applier, disk, connection.congested()));
+            link.accept(PastTablesAnswer.to(
+                    call.request().sequence(), read, applier, disk, !connection.hasRoomForAnswer()));
             return false;
         }
         return ifLeading(manager -> manager.leaseCalls().take(link, call));

@@ -53,7 +53,7 @@ final class AdminLimit implements AdminHandler {
         boolean isReport = handler.isReport(command);
         int mostRecent = caller.unanswered.isEmpty() ? MOST_RECENT : MOST_RECENT_FOR_MORE;
         if (caller.unanswered.size() >= MOST_OF_A_CONNECTION
-                || (isReport && (recent.size() >= mostRecent || connection.congested()))) {
+                || (isReport && (recent.size() >= mostRecent || !connection.hasRoomForAnswer()))) {
             throw ErrorCode.OVERLOADED.failure("this node is answering too many operators' requests");
         } else if (!caller.unanswered.add(sequence)) {
             throw ErrorCode.BAD_REQUEST.failure("another request with this number has not been answered");

@@ -2,6 +2,7 @@ package io.twinlog.core.worker;
 
 import io.twinlog.core.callers.Binding;
 import io.twinlog.core.callers.ClientConnection;
+import io.twinlog.core.callers.Pool;
 import io.twinlog.core.port.Access;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
@@ -130,6 +131,14 @@ final class LoopLink implements ClientConnection {
         long held = session.answers.heldBytes();
         return held >= session.outbox.congestedBytes
                 || held > place.budget.answers().freeBytes();
+    }
+
+    /** One batch of changes can overdraw the pool by itself, for as long as its watcher takes to read it. */
+    @Override
+    public boolean hasRoomForAnswer() {
+        Pool pool = place.budget.answers();
+        return !congested()
+                || (session.answers.heldBytes() < pool.grainBytes() && pool.freeBytes() > -pool.capacityBytes());
     }
 
     @Override

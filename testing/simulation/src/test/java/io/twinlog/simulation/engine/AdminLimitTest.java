@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.callers.Pool;
 import io.twinlog.protocol.Reply;
 import io.twinlog.simulation.SimulatedNode;
 import java.util.ArrayList;
@@ -50,6 +51,25 @@ class AdminLimitTest extends EngineScenario {
 
         assertWaits(modest);
         assertThat(taken).hasSize(before + 1).hasSizeLessThan(70);
+    }
+
+    @Test
+    void changesThatOthersHaveYetToReadKeepNoReportFromAnOperator() {
+        SimulatedNode node = follower();
+        node.node()
+                .onAdmin(
+                        (connection, sequence, _) -> connection.send(new Reply.Done(sequence, 1, 0, new byte[] {'1'})));
+        assertThat(await(on(node).adminAsync("status", ""))).isEqualTo("1");
+        Pool answers = node.node().workers().getFirst().place().budget.answers();
+        Pool.Account watchers = answers.newAccount();
+
+        watchers.add(answers.capacityBytes() * 3 / 2);
+        assertThat(await(on(node).adminAsync("status", ""))).isEqualTo("1");
+
+        watchers.add(answers.capacityBytes());
+        assertThatThrownBy(() -> await(on(node).adminAsync("status", "")))
+                .hasMessageContaining("too many operators' requests");
+        watchers.add(-watchers.heldBytes());
     }
 
     @Test
