@@ -17,4 +17,14 @@ In the simulator, with flushes of 100 ms and 20,000 rows always on their way, 12
 The script that found the bug allows 3 s. On eight cores of a busy machine the last row went 2.1 s late, and with other clusters on those cores 7 and 10 s late.
 `ExpiryTest.diskRowsGoAsFastAsTheyComeFromWritersThatNeverPause` is expected to fail.
 
-Neither way to end it was tried. Larger sweeps would take the room for waiting calls from callers. Refusing writes with a time to live while a table is behind would also refuse them after a mass expiry or a long outage.
+**An attempt, which was not kept.** In that test the commits are not the limit. A table has one listing at a time, of 1,024 rows, and each waits about 0.9 s for the disk while the writers' rows are read. These are the rows left after 50,000, 100,000, 150,000 and 200,000 were sent:
+
+| Change | Rows left, in thousands |
+| --- | --- |
+| None | 30, 74, 115, 154 |
+| One listing fills all of the 8 lanes that are free | 30, 50, 72, 87 |
+| The same with 32 lanes | The test passes, and most listings reach the last due row |
+
+More lanes without the larger listing changed nothing. The last change only moves the limit, and has a price: its 32,768 rows for each table wait for the disk in the room that callers' calls share.
+Writers with 40,000 rows on their way were refused for lack of that room, so a mass expiry would probably have callers refused. A full fix needs a share of that room, and of the disk's turns, that grows with the backlog.
+Refusing writes with a time to live while a table is behind was not tried. It would also refuse them after a mass expiry or a long outage.
