@@ -7,8 +7,9 @@ Nine nodes and the driver shared an idle machine of 32 cores, and each commit ra
 | fc227cdc | 859, 958, 886, 888 | 942, 921, 1,104, 928 | 5% |
 | f87fe805 | 1,011, 988, 880 | 981, 1,047, 1,059 | 6% |
 | 93a5fee2 | 779, 981, 1,014 | 787, 1,018, 1,115 | 4% |
+| 35e3d80d | 803, 977, 1,002 | 762, 1,081, 1,108 | 9.6% |
 
-The last pair of the last row had the quietest host, and there the loss is 9%. In that row the nodes used 2.05 to 2.26 CPU-seconds for 100,000 transactions, against 1.84 to 2.12.
+The last two pairs of the last row had the quietest host, and each lost 9.6%. In them the nodes used 2.09 and 2.05 CPU-seconds for 100,000 transactions, against 1.84 and 1.87.
 An early search for the highest rate with p99 within 10 ms was less steady: 529, 929 and 717, against 947 and 894 for ee06ee18.
 
 On 1a76e261 each run was `scripts/ladder`, and then `failover` and `freeze` at 350,000 a second. The rows are in the order in which they ran. No call failed, and no answer was wrong.

@@ -215,10 +215,20 @@ class MemoryLimitTest extends EngineScenario {
         await(keyed("first", steps -> steps.put(MEMORY, id("small"))));
         load(500, (steps, number) -> steps.put(MEMORY, id("small" + number)));
         fill();
-        for (int number = 0; list(Scan.of(KeyedRequests.ON_DISK.name())).isEmpty(); number++) {
-            String key = "small" + number;
-            await(keyed(key, steps -> steps.delete(MEMORY, id(key)).quiet()));
+        int number = 0;
+        while (!recordOfDeleteGoesToDisk("small" + number)) {
+            number++;
         }
+        // Such deletes make room. The next record that fits takes it.
+        do {
+            number++;
+        } while (recordOfDeleteGoesToDisk("small" + number));
+    }
+
+    private boolean recordOfDeleteGoesToDisk(String key) {
+        await(keyed(key, steps -> steps.delete(MEMORY, id(key)).quiet()));
+        return list(Scan.of(KeyedRequests.ON_DISK.name())).stream()
+                .anyMatch(record -> record.getString("key").equals(key));
     }
 
     private static Consumer<Steps> fillerOf(int row) {
