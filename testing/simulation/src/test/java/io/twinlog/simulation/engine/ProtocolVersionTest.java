@@ -19,8 +19,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A client is sent nothing that its version of the protocol lacks. */
 class ProtocolVersionTest extends EngineScenario {
     @ParameterizedTest
-    @CsvSource({"3, 11, 0", "4, 11, 1"})
-    void aWatchedDeleteComesInTheFormThatWasAgreed(int version, byte tag, int tables) {
+    @CsvSource({"2, 2, 11, 0", "4, 3, 11, 0", "4, 4, 11, 1"})
+    void aWatchedDeleteComesInTheFormThatWasAgreed(int level, int version, byte tag, int tables) {
+        restartWith(3, level);
         await(increment(db, "a", MEMORY));
 
         SimulatedNode node = follower();
