@@ -1,14 +1,19 @@
 # Two histories from one snapshot gave their tables the same ids
 
+**Partly fixed: not after an era, or once the skips add up to almost two years.**
+
 **Found by** a review.
 
 **How it showed.** In the simulator, a cluster lost power and changed its schema. Every machine then booted from an earlier snapshot, without `--disk-restored`, and the next id was one that had been used. Clients' watches and scans tell tables apart by id.
 
 **Cause.** [An epoch that skips numbers](epochs-after-secret-snapshots.md) skipped at most 1,000 ids, so both histories went on from the same one.
 
-**Fix.** At feature level 4 the ids skip as far as the schema's revision does. They stay behind a limit of a thousand million, past which they skip 1,000 as before.
+**Fix.** At feature level 4 the ids skip as far as the schema's revision does. They stay behind a limit of 60 million, past which they skip 1,000 as before.
 
-**Test.** `SecretSnapshotsTest.twoHistoriesFromOneSnapshotShareNoTableId`.
+**A failed attempt.** The limit was a thousand million at first. An independent test of the core saw that a second restore then skipped ids by the milliseconds since the first.
+That put them above the seconds since 2025, to which [an era's ids jump](h6-clients-and-replicas-outlive-the-history.md), so two later eras from one snapshot shared theirs.
+
+**Tests.** In `SecretSnapshotsTest`: `twoHistoriesFromOneSnapshotShareNoTableId` and `aLongSkipLeavesTheTableIdsOfLaterErasApart`. `norDoTheyAfterAnEra` is expected to fail.
 
 **Cost.** After a power cut, the id of a new table can take four bytes in each write, not two.
 

@@ -16,7 +16,8 @@ import java.util.List;
 /** Takes a leader through its registration: the next number in the disk log, then the same number in the memory log. */
 final class Registrar {
     private static final int FEW_IDS = 1000;
-    private static final int HIGHEST_ID_AFTER_SKIP = 1_000_000_000;
+    /** Below the seconds since 2025, to which an era's ids jump. Two eras would share any ids above those. */
+    private static final int HIGHEST_ID_AFTER_SKIP = 60_000_000;
 
     private final Logs logs;
     private final DiskState disk;
@@ -97,8 +98,8 @@ final class Registrar {
     }
 
     /**
-     * Ids skip as far as revisions do, so that two histories from one snapshot share none. They skip only a few if the epoch
-     * counts milliseconds, for which an id has no room, or beside release 0.4, whose heap grows with the highest id.
+     * Ids skip as far as revisions do, so that two histories from one snapshot share none. They skip only a few if they would
+     * reach those of an era, or beside release 0.4, whose heap grows with the highest id.
      */
     private int nextIdAfter(Schema schema, long skipped) {
         boolean inStep =

@@ -12,6 +12,7 @@ import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -138,6 +139,49 @@ class SecretSnapshotsTest {
     @Test
     void twoHistoriesFromOneSnapshotShareNoTableId() {
         startAndTakeSnapshots(3);
+        expectNewTableIdsAfterAPowerCutAndTheSnapshots();
+    }
+
+    @Test
+    @KnownBug(journal = "two-histories-share-table-ids", failsWith = "the next table's id")
+    void norDoTheyAfterAnEra() {
+        startAndTakeSnapshots(3);
+        beginEra();
+        snapshots = all.stream().map(OldCopies::take).toList();
+        expectNewTableIdsAfterAPowerCutAndTheSnapshots();
+    }
+
+    @Test
+    void aLongSkipLeavesTheTableIdsOfLaterErasApart() {
+        long threeYears = Duration.ofDays(3 * 365).toMillis();
+        startAndTakeSnapshots(3);
+        all.forEach(node -> node.host().jumpWallClock(threeYears));
+        restartAll(SimulatedNode::cutPower);
+        all.forEach(node -> node.host().jumpWallClock(-threeYears));
+        snapshots = all.stream().map(OldCopies::take).toList();
+        beginEra();
+        cluster.await(db.tables().changeAsync(DISK, TableChange.NONE.drop("count")));
+        int firstUnusedId = nextTableId();
+        all.forEach(SimulatedNode::cutPower);
+        snapshots.forEach(Runnable::run);
+
+        beginEra();
+
+        assertThat(nextTableId()).isGreaterThanOrEqualTo(firstUnusedId);
+    }
+
+    private void beginEra() {
+        all.forEach(SimulatedNode::kill);
+        cluster.runFor(3 * SECOND);
+        all.forEach(OldCopies::startRestored);
+        cluster.awaitReady(all);
+    }
+
+    private int nextTableId() {
+        return cluster.await(cluster.connect().tables().schemaAsync()).nextId();
+    }
+
+    private void expectNewTableIdsAfterAPowerCutAndTheSnapshots() {
         all.forEach(node -> node.host().jumpWallClock(3_600_000));
         restartAll(SimulatedNode::cutPower);
         cluster.await(db.tables().changeAsync(DISK, TableChange.NONE.drop("count")));
@@ -145,8 +189,7 @@ class SecretSnapshotsTest {
 
         bootFromTheSnapshots();
 
-        assertThat(cluster.await(cluster.connect().tables().schemaAsync()).nextId())
-                .isGreaterThanOrEqualTo(firstUnusedId);
+        assertThat(nextTableId()).as("the next table's id").isGreaterThanOrEqualTo(firstUnusedId);
     }
 
     @Test
