@@ -21,3 +21,4 @@ On another machine the disk would have been in doubt, and would have needed an a
 **Cost.** After a forced stop the node counts as rebooted if one of those that outlived it has restarted too, or if it is itself started twice before it hears them.
 
 **Limit.** The shortcut trusts `seats lost`. If the moved folders went on by declaring the running nodes lost, those nodes know nothing of it, and still confirm the folder that was left.
+The pair has the state of a forced restart beside a dead seat, so only giving up the shortcut would end this. `aNodeThatWasDeclaredLostDoesNotConfirmTheFolderThatWasLeft` is expected to fail.

@@ -6,4 +6,4 @@
 - **Fix.** A move is also recorded when the roster has another address and the seat answers at the order's.
 - **Test.** `SeatOrdersTest.aMoveIsRecordedThoughTheLeaderHasTheNewAddressInItsSettings`
 - **Cost.** None.
-- **What is left.** Such a leader still records nothing if the node at the new address is not running at the order.
+- **What is left.** Such a leader still records nothing if the node at the new address is not running at the order. `soItIsIfTheNewNodeStartsAfterTheOrder` is expected to fail.

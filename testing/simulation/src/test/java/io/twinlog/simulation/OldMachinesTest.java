@@ -452,6 +452,35 @@ class OldMachinesTest {
     }
 
     @Test
+    @KnownBug(journal = "a-second-signal-leaves-folders-trusted", failsWith = "the left folder and the lost seat")
+    void aNodeThatWasDeclaredLostDoesNotConfirmTheFolderThatWasLeft() {
+        start(1, 3);
+        List<SimulatedNode> moved = cluster.nodes().subList(0, 2);
+        SimulatedNode forced = moved.getLast();
+        SimulatedNode stayed = cluster.nodes().getLast();
+        askToStop(moved.getFirst());
+        signalTwice(forced);
+        List<Runnable> oldMachines =
+                moved.stream().map(OldMachinesTest::leaveMachine).toList();
+        cluster.isolate(moved);
+        moved.forEach(SimulatedNode::start);
+        cluster.runFor(3 * SECOND);
+        cluster.await(cluster.declareLost(forced, List.of(stayed)));
+        cluster.awaitReady(moved);
+        moved.forEach(SimulatedNode::kill);
+        cluster.runFor(5 * SECOND);
+        cluster.heal();
+
+        oldMachines.getLast().run();
+        forced.start();
+        cluster.runFor(5 * SECOND);
+
+        assertThat(List.of(forced, stayed))
+                .as("the left folder and the lost seat")
+                .noneMatch(SimulatedNode::ready);
+    }
+
+    @Test
     void foldersThatWereLeftWaitIfTheLastOfTheirNodesHadAPlannedStop() {
         start(1, 3);
         List<SimulatedNode> moved = stopTheLastNodeInAnOutage();

@@ -8,11 +8,13 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.NodeSettings;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +41,28 @@ class RemovedSeatsTest {
 
             cluster.awaitReady(kept);
             assertThat(cluster.await(count(cluster.connect(), "a", DISK))).isEqualTo(1);
+        }
+    }
+
+    @Test
+    @KnownBug(journal = "old-seats-after-a-kill", failsWith = "the seats that the first node names")
+    void theFirstNodeToReturnNamesThePresentSeats() {
+        // A power cut does not always take the new roster from the tables.
+        LongStream.range(0, 20).forEach(RemovedSeatsTest::expectThePresentSeatsFromALoneNode);
+    }
+
+    private static void expectThePresentSeatsFromALoneNode(long seed) {
+        try (SimulatedCluster cluster = SimulatedCluster.start(seed, 5)) {
+            List<SimulatedNode> kept = cluster.nodes().subList(2, 5);
+            cluster.await(cluster.changeSeats(kept.getFirst(), kept));
+            cluster.nodes().forEach(SimulatedNode::cutPower);
+
+            kept.getFirst().start();
+            cluster.runFor(3 * SECOND);
+
+            assertThat(kept.getFirst().node().cluster().seats())
+                    .as("the seats that the first node names")
+                    .isEqualTo(SimulatedCluster.seats(kept));
         }
     }
 

@@ -3,6 +3,7 @@ package io.twinlog.simulation.cluster;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.Seat;
@@ -101,6 +102,16 @@ class SeatOrdersTest {
 
     @Test
     void aMoveIsRecordedThoughTheLeaderHasTheNewAddressInItsSettings() {
+        moveASeatThatTheLeaderListsAlready(true);
+    }
+
+    @Test
+    @KnownBug(journal = "seat-move-is-not-recorded", failsWith = "a follower's seats after the move")
+    void soItIsIfTheNewNodeStartsAfterTheOrder() {
+        moveASeatThatTheLeaderListsAlready(false);
+    }
+
+    private static void moveASeatThatTheLeaderListsAlready(boolean startedFirst) {
         ToyCluster all = ToyCluster.running(1, 5);
         ToyNode first = all.nodes.getFirst();
         ToyNode second = all.nodes.get(1);
@@ -117,14 +128,20 @@ class SeatOrdersTest {
         }
         assertThat(all.leader()).isSameAs(first);
         moved.settings = ClusterSettings.defaults("n5", seats);
-        moved.start();
-        all.world.runFor(5 * SECOND);
+        if (startedFirst) {
+            moved.start();
+            all.world.runFor(5 * SECOND);
+        } else {
+            all.world.after(SECOND, moved::start);
+        }
 
         assertThat(all.order(done -> first.cluster.changeSeats(seats, done), first)
                         .done())
                 .isTrue();
         all.world.runFor(2 * SECOND);
-        assertThat(second.cluster.seats()).isEqualTo(seats);
+        assertThat(second.cluster.seats())
+                .as("a follower's seats after the move")
+                .isEqualTo(seats);
     }
 
     @Test
