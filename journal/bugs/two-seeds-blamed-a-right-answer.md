@@ -1,4 +1,4 @@
-# Two seeds blamed the product for a right answer
+# Seeds that blamed the product for a right answer
 
 ## Seed 13000013035: the folder of another cluster
 
@@ -10,6 +10,12 @@
 
 - **How it showed.** "The level rose past n3 too early".
 - **Cause.** n3, of release 0.4, was declared lost, and the order began an era. n3 was started again behind a firewall before the era's first entry raised the level. `NothingNewEarly` excused a lost seat only while it was stopped, which no node can tell from being out of reach.
-- **Fix.** The check also excuses a lost seat whose process has sent the deciding node nothing for a whole silence. It still asks for the declaration and the era.
+- **Fix.** The check also excuses a lost seat from whose present process the deciding node has had no message at all, or none for a silence, even if other seats hear it. It still asks for the declaration and the era.
 
-Both seeds pass with these changes, and take the same course up to the moment in question.
+## Seed 14000019059: a rise that a crash put off
+
+- **How it showed.** "The level rose past n1 too early".
+- **Cause.** n3 wrote the level to its disk while n1 was stopped and declared lost, and then lost power. It read the level back just after n1 had started, and the check judged that moment.
+- **Fix.** The check notes the excused seats when the level is written.
+
+All three seeds pass with these changes, and take the same course up to the moment in question.

@@ -13,7 +13,9 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.SimulatedNode.Life;
+import io.twinlog.simulation.StoredIdentity;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,8 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
     private final Map<Life, byte[]> lastCheckedOnDisk = new HashMap<>();
     /** When each node last got a message from the present process of each other one. */
     private final Map<Life, Map<String, Long>> heardAt = new HashMap<>();
+    /** Noted when a node writes a new level to its disk, since a crash may put the rise off until its next start. */
+    private final Map<SimulatedNode, List<SimulatedNode>> leftBehind = new HashMap<>();
     /** The highest that any node has reached. */
     private int level = FeatureLevel.LOWEST;
 
@@ -74,14 +78,21 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
     @Override
     public void passEnded(Life life) {
         Cluster node = life.node().cluster();
+        if (Math.max(node.featureLevel(), StoredIdentity.of(life.machine()).level()) > level) {
+            leftBehind.computeIfAbsent(life.machine(), _ -> seatsLeftBehindBy(life));
+        } else {
+            leftBehind.remove(life.machine());
+        }
         if (node.featureLevel() > level) {
             level = node.featureLevel();
+            List<SimulatedNode> excused = leftBehind.getOrDefault(life.machine(), List.of());
             for (Seat seat : node.seats()) {
                 SimulatedNode machine = cluster.node(seat.name());
-                // An era raises the level without the seats that it leaves behind.
-                boolean leftBehind = isSilentTo(life, machine) && cluster.wasDeclaredLost(machine) && isInAnEra(life);
-                expect(leftBehind || highestLevel(machine) >= level, "the level rose past " + seat.name());
+                expect(
+                        excused.contains(machine) || highestLevel(machine) >= level,
+                        "the level rose past " + seat.name());
             }
+            leftBehind.clear();
         }
         if (RELEASES.containsKey(node.featureLevel())) {
             checkMemoryLog(life);
@@ -103,6 +114,13 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
         checkedUpTo.remove(life);
         lastCheckedOnDisk.remove(life);
         heardAt.remove(life);
+    }
+
+    /** An era raises the level without the seats that were declared lost. */
+    private List<SimulatedNode> seatsLeftBehindBy(Life life) {
+        return cluster.nodes().stream()
+                .filter(seat -> isSilentTo(life, seat) && cluster.wasDeclaredLost(seat) && isInAnEra(life))
+                .toList();
     }
 
     /** No node can tell a seat that is stopped from one that has been started again out of its reach. */

@@ -2,10 +2,10 @@ package io.twinlog.simulation.faults;
 
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 
-import io.twinlog.protocol.ByteSource;
 import io.twinlog.simulation.OldCopies;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.simulation.StoredIdentity;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.Disk;
 import io.twinlog.simulation.world.Trace;
@@ -17,12 +17,10 @@ import java.util.stream.Stream;
 
 /** Slow, hung, full, empty, corrupt and old disks. A majority of the disks always stays intact. */
 final class DiskFaults {
-    private static final byte[] IDENTITY = {0, 'i'};
-
     /** @param clusterId zero if the disk had yet to join a cluster */
     private record Copy(Runnable restore, long clusterId) {
         static Copy of(SimulatedNode node) {
-            return new Copy(OldCopies.take(node), storedClusterId(node));
+            return new Copy(OldCopies.take(node), StoredIdentity.of(node).clusterId());
         }
     }
 
@@ -156,19 +154,8 @@ final class DiskFaults {
     private boolean isOfAnotherCluster(Copy copy) {
         return copy.clusterId() != 0
                 && cluster.nodes().stream()
-                        .mapToLong(DiskFaults::storedClusterId)
+                        .mapToLong(node -> StoredIdentity.of(node).clusterId())
                         .anyMatch(stored -> stored != 0 && stored != copy.clusterId());
-    }
-
-    private static long storedClusterId(SimulatedNode node) {
-        byte[] stored = node.logDisk().rows().get(IDENTITY);
-        if (stored == null) {
-            return 0;
-        }
-        ByteSource identity = new ByteSource(stored);
-        // The feature level and the disk's id come before the charter.
-        identity.skip(1 + Long.BYTES);
-        return identity.readBoolean() ? identity.readLong() : 0;
     }
 
     private static String kind(SimulatedNode node, Disk disk) {
