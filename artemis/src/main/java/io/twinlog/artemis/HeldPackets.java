@@ -113,7 +113,8 @@ final class HeldPackets {
     }
 
     void drainTo(Consumer<MqttMessage> reader) {
-        if (channel.pipeline().context(meter) != null) {
+        // A closed channel drops its handlers by itself, and may have no thread left.
+        if (channel.isOpen() && channel.pipeline().context(meter) != null) {
             channel.pipeline().remove(meter);
         }
         while (!packets.isEmpty()) {

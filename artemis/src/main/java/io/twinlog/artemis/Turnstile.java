@@ -9,6 +9,8 @@ import io.netty.handler.codec.mqtt.MqttConnectPayload;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.FutureListener;
 import io.twinlog.client.Arguments;
 import io.twinlog.protocol.Version;
 import io.twinlog.registry.Admission;
@@ -20,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -238,21 +241,30 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
     /** From any thread. */
     @Override
     public void onLost(Loss why) {
-        context().executor().execute(() -> {
-            loss = why;
-            if (state == State.ADMITTING && !onlyDelivers) {
-                refuse(Refusal.UNAVAILABLE);
-            } else if (state == State.OPEN && speaksMqtt5) {
-                byte reason = why == Loss.DISPLACED ? SESSION_TAKEN_OVER : SERVER_SHUTTING_DOWN;
-                closeWith(MqttMessageBuilders.disconnect().reasonCode(reason).build());
-            } else if (state == State.OPEN) {
-                close();
-            }
-        });
+        try {
+            context().executor().execute(() -> lose(why));
+        } catch (RejectedExecutionException acceptorHasStopped) {
+            // The connection is closed, and ends with its thread.
+        }
+    }
+
+    private void lose(Loss why) {
+        loss = why;
+        if (state == State.ADMITTING && !onlyDelivers) {
+            refuse(Refusal.UNAVAILABLE);
+        } else if (state == State.OPEN && speaksMqtt5) {
+            byte reason = why == Loss.DISPLACED ? SESSION_TAKEN_OVER : SERVER_SHUTTING_DOWN;
+            closeWith(MqttMessageBuilders.disconnect().reasonCode(reason).build());
+        } else if (state == State.OPEN) {
+            close();
+        }
     }
 
     @Override
     public CompletionStage<Boolean> isStillOpen() {
+        if (!isOpen()) {
+            return CompletableFuture.completedFuture(false);
+        }
         return CompletableFuture.completedFuture(held)
                 .thenComposeAsync(HeldPackets::catchUp, context().executor())
                 .thenApply(caughtUp -> isOpen());
@@ -302,7 +314,19 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
         closed = true;
         if (state != State.ADMITTING || held.isEmpty()) {
             end();
+        } else {
+            endWithTheThread();
         }
+    }
+
+    /** An acceptor's stop ends its threads, and drops the tasks that would have ended this admission. */
+    private void endWithTheThread() {
+        Future<?> threadsEnd = context().executor().terminationFuture();
+        FutureListener<Object> heir = over -> end();
+        var unusedAdd = threadsEnd.addListener(heir);
+        var unused = ended.thenRun(() -> {
+            var unusedRemove = threadsEnd.removeListener(heir);
+        });
     }
 
     private void end() {

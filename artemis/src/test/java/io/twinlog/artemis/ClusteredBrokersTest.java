@@ -25,7 +25,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import javax.security.auth.Subject;
 import javax.security.auth.login.LoginException;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
@@ -33,10 +35,14 @@ import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.client.ActiveMQClient;
 import org.apache.activemq.artemis.api.core.client.ClientSession;
 import org.apache.activemq.artemis.api.core.client.ServerLocator;
+import org.apache.activemq.artemis.core.config.Configuration;
 import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
+import org.apache.activemq.artemis.core.security.CheckType;
+import org.apache.activemq.artemis.core.security.Role;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.ActiveMQServers;
 import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
+import org.apache.activemq.artemis.spi.core.security.ActiveMQSecurityManager;
 import org.apache.activemq.artemis.spi.core.security.jaas.JaasCallbackHandler;
 import org.apache.activemq.artemis.spi.core.security.jaas.RolePrincipal;
 import org.junit.jupiter.api.AfterAll;
@@ -291,6 +297,52 @@ class ClusteredBrokersTest {
         assertThat(again.getPrincipals()).contains(new RolePrincipal("devices"));
         assertThat(again.getPrivateCredentials()).hasSize(1).isEqualTo(accepted.getPrivateCredentials());
         assertThatThrownBy(() -> logIn("lasting", "unrelated", connection)).isInstanceOf(LoginException.class);
+    }
+
+    @Test
+    void anAcceptorsStopEndsTheAdmissionsThatHoldPackets() throws Exception {
+        int port = FreePorts.find(1);
+        TwinlogPlugin plugin = new TwinlogPlugin();
+        plugin.init(Map.of("connect", String.join(",", cluster.seatAddresses()), "timeoutMs", "60000"));
+        Configuration configuration = new ConfigurationImpl()
+                .setJMXManagementEnabled(false)
+                .addAcceptorConfiguration("mqtt", "tcp://127.0.0.1:" + port + "?protocols=MQTT");
+        configuration.registerBrokerPlugin(plugin);
+        HeldLogins logins = new HeldLogins();
+        ActiveMQServer broker = ActiveMQServers.newActiveMQServer(configuration, null, logins, false);
+        opened.add(() -> logins.answer.complete(true));
+        opened.add(broker::stop);
+        broker.start();
+        BareClient device = new BareClient(port);
+        opened.add(device);
+        device.send(as("stranded").build(), BareClient.message("news", "held"));
+        assertThat(logins.asked).succeedsWithin(PATIENCE);
+
+        broker.getRemotingService().getAcceptor("mqtt").stop();
+        logins.answer.complete(true);
+
+        Intake intake = TwinlogPlugin.storeOf("mqtt", null).orElseThrow().intake;
+        for (int place = 1; place <= Intake.WINDOW; place++) {
+            assertThat(intake.newTicket().await(Intake.Step.VETTING))
+                    .as("place " + place)
+                    .succeedsWithin(PATIENCE);
+        }
+    }
+
+    private static final class HeldLogins implements ActiveMQSecurityManager {
+        final CompletableFuture<Boolean> asked = new CompletableFuture<>();
+        final CompletableFuture<Boolean> answer = new CompletableFuture<>();
+
+        @Override
+        public boolean validateUser(String user, String password) {
+            asked.complete(true);
+            return answer.join();
+        }
+
+        @Override
+        public boolean validateUserAndRole(String user, String password, Set<Role> roles, CheckType type) {
+            return true;
+        }
     }
 
     private static Subject logIn(String user, String tables, RemotingConnection connection) throws LoginException {

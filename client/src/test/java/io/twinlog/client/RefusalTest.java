@@ -107,6 +107,20 @@ class RefusalTest extends ScriptedTest {
     }
 
     @Test
+    @KnownBug(journal = "a-new-client-keeps-to-the-seat-left-behind", failsWith = "the restored cluster's calls")
+    void aNewClientFindsTheRestoredClusterThoughItsFirstAddressWasLeftBehind() {
+        db.close();
+        cluster.ofAnotherCluster.addAll(List.of(B, C));
+        cluster.elect("");
+        cluster.pass(10);
+        Twinlog fresh = cluster.connect(Twinlog.options(List.of(A, B, C)));
+        cluster.pass(30_000);
+        assertThat(failure(write(fresh)).code())
+                .as("the restored cluster's calls")
+                .isNotEqualTo(ErrorCode.INCOMPATIBLE);
+    }
+
+    @Test
     void aWatchOutlastsAnyOutageWhileStrangersAreAMinority() {
         cluster.dead.addAll(List.of(B, C));
         cluster.ofAnotherCluster.add(A);
