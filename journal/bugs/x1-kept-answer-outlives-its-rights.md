@@ -12,4 +12,4 @@
 
 **Cost.** Such a repeat does not get its first answer.
 
-**What is left.** A remembered error is kept as text for its five minutes, and may quote a key or an abort's reason.
+[Kept errors](x1-a-kept-error-quotes-dropped-values.md) are withheld in the same way.

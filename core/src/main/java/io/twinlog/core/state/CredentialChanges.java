@@ -4,15 +4,17 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Tells from the publishes alone whether the credentials have changed, so that a node knows it even if it cannot use its disk. */
 public final class CredentialChanges {
     public static final String TABLE = "_credentials";
 
-    /** Hears of each row that is written, before any caller can see a row that was written after it. */
+    /** Hears of the rows that a commit replaces or deletes, before any caller can see a row that was written after it. */
     public interface RowListener {
-        void onRow(byte[] key, boolean deleted, Version version);
+        void onRows(List<byte[]> keys, Version version);
     }
 
     private Schema knownSchema = Schema.EMPTY;
@@ -55,13 +57,18 @@ public final class CredentialChanges {
 
     void onWrites(ByteSource writes, long epoch, long position) {
         boolean changed = false;
+        List<byte[]> replaced = null;
         for (Writes write = new Writes(writes); table != null && write.next(); ) {
             if (write.tableId() == table.id()) {
                 changed = true;
-                if (rowListener != null) {
-                    rowListener.onRow(write.key(), write.valueLength() == Writes.NONE, new Version(epoch, position));
+                if (rowListener != null && write.replacesDiskRow()) {
+                    replaced = replaced == null ? new ArrayList<>() : replaced;
+                    replaced.add(write.key());
                 }
             }
+        }
+        if (rowListener != null && replaced != null) {
+            rowListener.onRows(replaced, new Version(epoch, position));
         }
         if (changed) {
             onChange();

@@ -108,6 +108,10 @@ public final class Writes {
         return copy(value, valueLength);
     }
 
+    boolean replacesDiskRow() {
+        return onDisk && oldValueLength != NONE;
+    }
+
     /** The row that this write replaced. That of a memory write is the next image in the entry's undo. */
     public byte @Nullable [] oldValue(ByteSource undo) {
         if (onDisk) {

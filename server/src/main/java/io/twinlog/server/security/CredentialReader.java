@@ -20,8 +20,10 @@ import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +43,8 @@ public final class CredentialReader {
 
     private static final Logger LOG = LoggerFactory.getLogger(CredentialReader.class);
     private static final int TIMEOUT_MILLIS = 5_000;
+    private static final int MOST_WITHHELD = 256;
+    private static final int MOST_WITHHELD_AT_REPLICA = 32_768;
     private static final String NO_SEAT = "this node has no seat in the cluster";
 
     /** A longer gap between two refreshes means that the process was paused. */
@@ -92,13 +96,13 @@ public final class CredentialReader {
         found = new CredentialRows(credentials::shared);
         running.engine().memory().credentialChanges().listen(this::onChange);
         if (isReplica) {
-            running.engine().memory().credentialChanges().listenForRows(this::onRowAtReplica);
+            running.engine().memory().credentialChanges().listenForRows(this::onRowsAtReplica);
         }
     }
 
     /** Returns true once this node takes no token of that credential as it was before the version. Any thread may call it. */
     public boolean obey(String name, Version change) {
-        return safeThrough.compareTo(change) >= 0 || credentials.withhold(name, change);
+        return safeThrough.compareTo(change) >= 0 || credentials.withhold(Set.of(name), change, MOST_WITHHELD);
     }
 
     private synchronized void onChange() {
@@ -109,10 +113,15 @@ public final class CredentialReader {
     }
 
     /** No command tells a replica of a change, and it cannot know how late its feed is. */
-    private void onRowAtReplica(byte[] key, boolean deleted, Version change) {
-        if (Keys.decode(key).getFirst() instanceof Value.Text(String name)
-                && !credentials.withhold(name, change)
-                && deleted) {
+    private void onRowsAtReplica(List<byte[]> keys, Version change) {
+        Set<String> names = new HashSet<>();
+        for (byte[] key : keys) {
+            if (Keys.decode(key).getFirst() instanceof Value.Text(String row)) {
+                int mark = row.indexOf(CredentialRows.OLD_TOKEN_MARK);
+                names.add(mark < 0 ? row : row.substring(0, mark));
+            }
+        }
+        if (!credentials.withhold(names, change, MOST_WITHHELD_AT_REPLICA)) {
             barUntilRead();
         }
     }

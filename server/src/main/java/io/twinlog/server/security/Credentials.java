@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 
@@ -17,8 +18,6 @@ import java.util.function.Predicate;
  */
 public final class Credentials implements Authenticator {
     static final String UNREAD = "this node has yet to read the cluster's present credentials";
-
-    private static final int MOST_WITHHELD = 256;
 
     private final Map<GrantedAccess, Runnable> revocations = new HashMap<>();
     /** For each credential that has changed unknown to this node's log, the version of that change. */
@@ -86,13 +85,14 @@ public final class Credentials implements Authenticator {
         return List.of(reasons).contains(barred);
     }
 
-    /** Sends a credential's tokens to other nodes until {@link #onReadThrough} that version. False if too many are waiting so. */
-    synchronized boolean withhold(String name, Version change) {
-        if (name.equals(Credential.ROOT) || (withheld.size() >= MOST_WITHHELD && !withheld.containsKey(name))) {
+    /** Sends the credentials' tokens to other nodes until {@link #onReadThrough} that version. False if too many would wait so. */
+    synchronized boolean withhold(Set<String> names, Version change, int most) {
+        long added = names.stream().filter(name -> !withheld.containsKey(name)).count();
+        if (names.contains(Credential.ROOT) || withheld.size() + added > most) {
             return false;
         }
-        withheld.merge(name, change, BinaryOperator.maxBy(Comparator.naturalOrder()));
-        revokeIf(credential -> credential.name().equals(name));
+        names.forEach(name -> withheld.merge(name, change, BinaryOperator.maxBy(Comparator.naturalOrder())));
+        revokeIf(credential -> names.contains(credential.name()));
         return true;
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Columns;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterSettings;
@@ -99,10 +100,28 @@ class RevokedTokensTest {
         assertThat(takes(away, "leaked")).isFalse();
     }
 
-    @Test
-    void aReplicaThatMissedNoLookRefusesTheTokenBeforeItHasAnyLaterRow() {
+    @ParameterizedTest
+    @ValueSource(strings = {"revoked", "retired", "replaced after many others"})
+    void aReplicaThatMissedNoLookRefusesTheTokenBeforeItHasAnyLaterRow(String how) {
+        String oldToken = "leaked/" + Tokens.hash("leaked");
+        List<String> others =
+                IntStream.range(0, 300).mapToObj(number -> "other" + number).toList();
+        add(others);
+        if (how.equals("retired")) {
+            put(oldToken, "leaked");
+            put("leaked", "its successor");
+        }
+        cluster.runFor(SECOND);
+        assertThat(takes(replica, "leaked")).isTrue();
         cluster.isolate(List.of(replica));
-        Version revoked = delete("leaked");
+        Version revoked = switch (how) {
+            case "revoked" -> delete("leaked");
+            case "retired" -> delete(oldToken);
+            default -> {
+                add(others);
+                yield put("leaked", "its successor");
+            }
+        };
         cluster.runFor(SECOND / 2);
         assertThat(replica.ready()).isTrue();
         cluster.heal();
@@ -113,6 +132,22 @@ class RevokedTokensTest {
         assertThat(takes(replica, "leaked")).as("it takes the revoked token").isFalse();
         add(List.of("leaked"));
         cluster.await("it takes a credential of that name again", () -> takes(replica, "leaked"));
+    }
+
+    @Test
+    void hundredsOfRevocationsCloseNoOtherConnectionsOnAReplica() {
+        List<String> devices =
+                IntStream.range(0, 600).mapToObj(number -> "device" + number).toList();
+        add(devices);
+        cluster.runFor(SECOND);
+        Steps steps = new Steps();
+        devices.forEach(name -> steps.delete(TABLE, with("name", name)));
+        var _ = db.runAsync(steps);
+
+        assertThat(cluster.world().runUntil(() -> !takes(replica, "good"), SECOND))
+                .as("it refuses a token that has not changed")
+                .isFalse();
+        assertThat(devices).noneMatch(name -> takes(replica, name));
     }
 
     @ParameterizedTest
@@ -277,9 +312,19 @@ class RevokedTokensTest {
     private void add(List<String> names) {
         Steps steps = new Steps();
         for (String name : names) {
-            steps.put(TABLE, with("name", name).and("hash", Tokens.hash(name)).and("rights", "read:*"));
+            steps.put(TABLE, row(name, name));
         }
         cluster.await(db.runAsync(steps));
+    }
+
+    private Version put(String name, String token) {
+        Steps steps = new Steps();
+        steps.put(TABLE, row(name, token));
+        return cluster.await(db.runAsync(steps)).version();
+    }
+
+    private static Columns row(String name, String token) {
+        return with("name", name).and("hash", Tokens.hash(token)).and("rights", "read:*");
     }
 
     private Version delete(String name) {

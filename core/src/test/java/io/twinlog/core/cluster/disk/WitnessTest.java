@@ -1,0 +1,103 @@
+package io.twinlog.core.cluster.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.bugs.KnownBug;
+import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.membership.Peers;
+import io.twinlog.core.cluster.messages.Boots;
+import io.twinlog.core.cluster.messages.Charter;
+import io.twinlog.core.cluster.messages.Departure;
+import io.twinlog.core.cluster.messages.DiskPhase;
+import io.twinlog.core.cluster.messages.DiskReport;
+import io.twinlog.core.cluster.messages.DiskTestimony;
+import io.twinlog.core.cluster.messages.Lineage;
+import io.twinlog.core.cluster.messages.PeerMessage.Beacon;
+import io.twinlog.core.cluster.messages.Report;
+import io.twinlog.core.cluster.messages.Sighting;
+import io.twinlog.core.cluster.messages.Standing;
+import io.twinlog.core.cluster.messages.Testimony;
+import io.twinlog.core.cluster.messages.Vouching;
+import io.twinlog.core.port.Clock;
+import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.core.port.PeerNetwork;
+import io.twinlog.core.port.Ports;
+import io.twinlog.core.port.Store;
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Member;
+import io.twinlog.raft.Position;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The lock manager has outvoted the disk of a node that runs release 0.4. */
+class WitnessTest {
+    private static final List<Seat> SEATS = Seat.parseList("a=a:1,b=b:1");
+    private static final Member OUTVOTED = new Member("b", 7);
+    private static final Configuration VOTERS = new Configuration(List.of(new Member("a", 6), OUTVOTED), List.of());
+
+    private final Context context = new Context(
+            ClusterSettings.defaults("a", SEATS),
+            new Ports(idle(Clock.class), new Random(1), idle(PeerNetwork.class), idle(Store.class), idle(Store.class)));
+    private final Peers peers = new Peers(context);
+    private Witness witness = new Witness(context, peers);
+
+    @BeforeEach
+    void outvote() {
+        context.join(new Charter(1, 2, SEATS, VOTERS.voters(), 0, 1));
+        hearProcess(1);
+        witness.noteOutvoted(OUTVOTED.seat(), OUTVOTED.id());
+    }
+
+    @Test
+    void theVerdictWaitsForTheNextProcess() {
+        hearProcess(1);
+        assertThat(witness.verdicts()).isEmpty();
+        hearProcess(2);
+        assertThat(witness.verdicts()).extracting(Sighting::disk).containsExactly(OUTVOTED);
+    }
+
+    @Test
+    @KnownBug(journal = "verdicts-are-missed-at-level-3", failsWith = "the verdicts after both restarts")
+    void theVerdictOutlastsTheLockManager() {
+        List<Sighting> stored = witness.sightings();
+        witness = new Witness(context, peers);
+        witness.open(stored);
+        hearProcess(2);
+        assertThat(witness.verdicts()).as("the verdicts after both restarts").isNotEmpty();
+    }
+
+    /** It does nothing, and any time that it tells is zero. */
+    private static <T> T idle(Class<T> port) {
+        return port.cast(Proxy.newProxyInstance(port.getClassLoader(), new Class<?>[] {port}, (_, _, _) -> 0L));
+    }
+
+    private void hearProcess(long process) {
+        Report report = new Report(
+                context.charter(),
+                context.roster(),
+                new Standing(0, 1, false, true, true, true, false, false, DiskPhase.ACTIVE, true, true, true, false),
+                new DiskReport(OUTVOTED.id(), 0, Boots.NONE, Position.START, VOTERS, 0, 0, List.of()),
+                0,
+                true,
+                FeatureLevel.RELEASE_0_4,
+                FeatureLevel.RELEASE_0_4,
+                new Testimony(VOTERS, List.of(), List.of()),
+                new DiskTestimony(1, DiskTestimony.Trust.SOUND, 0, List.of(), List.of()),
+                0,
+                "",
+                new Vouching(true, false, 0, List.of(), 0, 0, false),
+                Departure.NONE,
+                false,
+                context.pace.silence(),
+                List.of());
+        Beacon beacon = new Beacon(
+                "b:1", "a", process, 0, context.process.id(), Long.MAX_VALUE, 0, new byte[0], Lineage.UNKNOWN);
+        assertThat(peers.get(OUTVOTED.seat()).take(beacon, report)).isTrue();
+        witness.review(VOTERS);
+    }
+}
