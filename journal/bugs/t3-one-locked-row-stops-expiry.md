@@ -12,4 +12,4 @@
 
 **Cost.** A look at the lock table for each row.
 
-**What is left.** Over 4,096 locked rows that are due in a memory table, or a lease's whole page of 512, still hold up the rest.
+**What is left.** Over 4,096 locked rows that are due in a memory table, or a lease's whole page of 512, still hold up the rest. `ExpiryTest.thousandsOfLockedRowsThatAreDueHoldUpNoOther` is expected to fail.

@@ -217,6 +217,21 @@ class ExpiryTest extends EngineScenario {
     }
 
     @Test
+    @KnownBug(journal = "t3-one-locked-row-stops-expiry", failsWith = "a due row that nobody has locked")
+    void thousandsOfLockedRowsThatAreDueHoldUpNoOther() {
+        await(db.tables().createIndexAsync(MEMORY, new IndexDefinition("by_count", List.of("count"), false)));
+        Duration ttl = Duration.ofSeconds(2);
+        load(
+                5000,
+                (steps, number) -> steps.put(MEMORY, row(numbered(number), 1)).ttl(ttl));
+        run(steps -> steps.put(MEMORY, row("other", 2)).ttl(ttl));
+        keepCounting(begin(), MEMORY, 7);
+        assertThat(count(MEMORY, "other"))
+                .as("a due row that nobody has locked")
+                .isZero();
+    }
+
+    @Test
     void aRowOfAnEndedLeaseInALockedRangeOfAnIndexHoldsUpNoOther() {
         await(db.tables().createIndexAsync(MEMORY, new IndexDefinition("by_count", List.of("count"), false)));
         LeaseId lease = await(db.leases().grantAsync(Duration.ofMinutes(1)));
