@@ -1,9 +1,6 @@
 package io.twinlog.artemis;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelDuplexHandler;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import java.util.ArrayDeque;
@@ -14,7 +11,7 @@ import java.util.function.Consumer;
 
 /** The packets that a client sends between its CONNECT and its admission. They belong to the connection's thread. */
 final class HeldPackets {
-    /** Past this many, or a connection's own bytes, the socket is read only to catch up. */
+    /** Past this many, the socket is read only to catch up. */
     private static final int MOST = 3;
 
     /** Netty reads up to a mebibyte in a round, so these take in more than the two ends of a socket buffer. */
@@ -29,11 +26,6 @@ final class HeldPackets {
     private final Channel channel;
     private final BacklogRoom room;
     private final Queue<MqttMessage> packets = new ArrayDeque<>(2);
-    private final Meter meter = new Meter();
-    private long received;
-    /** What the meter has counted of packets that are not yet whole. */
-    private long undecoded;
-
     private long taken;
     private boolean catchingUp;
     private boolean hasRead;
@@ -44,22 +36,11 @@ final class HeldPackets {
         this.channel = channel;
     }
 
-    /** The CONNECT has been read. */
-    void begin() {
-        channel.pipeline().addFirst(meter);
-    }
-
     void add(MqttMessage packet) {
         packets.add(packet);
-        long length = packet.decoderResult().isSuccess() ? packet.fixedHeader().remainingLength() : 0;
-        long counted = Math.min(length, undecoded);
-        undecoded -= counted;
-        count(BYTES_OF_OBJECTS + length - counted);
-    }
-
-    private void count(long bytes) {
-        received += bytes;
         if (catchingUp) {
+            long bytes = BYTES_OF_OBJECTS
+                    + (packet.decoderResult().isSuccess() ? packet.fixedHeader().remainingLength() : 0);
             taken += bytes;
             room.take(bytes);
         }
@@ -113,44 +94,19 @@ final class HeldPackets {
     }
 
     void drainTo(Consumer<MqttMessage> reader) {
-        // A closed channel drops its handlers by itself, and may have no thread left.
-        if (channel.isOpen() && channel.pipeline().context(meter) != null) {
-            channel.pipeline().remove(meter);
-        }
         while (!packets.isEmpty()) {
             reader.accept(packets.remove());
         }
         room.giveBack(this, taken);
         taken = 0;
-        received = 0;
         pauseIfFull();
     }
 
     private void pauseIfFull() {
-        boolean hasItsShare = packets.size() >= MOST || received >= BacklogRoom.OWN_BYTES;
-        boolean isFull = hasItsShare && !(catchingUp && taken < MOST_BYTES && room.allowsMore(this, taken));
+        boolean isFull = packets.size() >= MOST && !(catchingUp && taken < MOST_BYTES && room.allowsMore(this, taken));
         if (isFull != paused && channel.isOpen()) {
             paused = isFull;
             channel.config().setAutoRead(!isFull);
-        }
-    }
-
-    /** Stands before the decoder, which would otherwise go on asking for bytes until a packet of any size is whole. */
-    private final class Meter extends ChannelDuplexHandler {
-        @Override
-        public void channelRead(ChannelHandlerContext context, Object message) {
-            if (message instanceof ByteBuf bytes) {
-                undecoded += bytes.readableBytes();
-                count(bytes.readableBytes());
-            }
-            context.fireChannelRead(message);
-        }
-
-        @Override
-        public void read(ChannelHandlerContext context) {
-            if (!paused) {
-                context.read();
-            }
         }
     }
 }

@@ -104,7 +104,6 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
         boolean isConnect = message instanceof MqttConnectMessage;
         if (state == State.NEW && message instanceof MqttConnectMessage first && !artemis.rejects(first)) {
             state = State.ADMITTING;
-            held.begin();
             speaksMqtt5 = Connects.isMqtt5(first);
             idIsAssigned = first.payload().clientIdentifier().isEmpty();
             connect = idIsAssigned ? Connects.withNewId(first) : first;
