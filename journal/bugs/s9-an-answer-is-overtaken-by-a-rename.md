@@ -6,4 +6,4 @@
 - **Fix.** A worker offers only the schema whose announcement it has reached among those tasks (`Worker.announcedSchema`).
 - **Test.** `SchemaOrderTest`. On processes the same load then had no wrong answer in 123,416.
 - **Cost.** None.
-- **Not shown.** By the code, a read that a follower answers at once brings that follower's schema. It could overtake an answer only if one worker stood still while its node lost the lead and applied the next lock manager's rename.
+- **The same kind.** [A deposed node](s9-a-deposed-node-sends-a-later-schema-first.md) had another way to send its schema first.

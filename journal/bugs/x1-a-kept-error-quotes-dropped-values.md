@@ -6,7 +6,7 @@
 
 **Cause.** `Redaction` looked only at kept results.
 
-**Fix.** An error that may quote a row is kept with its program's tables, and how many columns each had lost. Once one has lost another, is dropped or may not be read, the message is withheld. The code stays. An error that a client of 0.4.0 has kept is not covered, nor is the indexed value at which a kept page of a count ended, which the record holds for its five minutes.
+**Fix.** An error that may quote a row is kept with its program's tables, and how many columns each had lost. Once one has lost another, is dropped or may not be read, the message is withheld. The code stays. An error that a client of 0.4.0 has kept is not covered.
 
 **Test.** `KeyedCallTest.aKeptErrorQuotesNothingThatHasBeenDropped`.
 

@@ -2,7 +2,6 @@ package io.twinlog.client;
 
 import io.twinlog.client.core.Call;
 import io.twinlog.client.core.Catalog;
-import io.twinlog.client.core.Timing;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Schema;
@@ -36,10 +35,10 @@ final class LateNames {
                         tables.map(known -> result.with(catalog.namesOf(known))).orElse(result)));
     }
 
-    /** Yields nothing if no node can tell. */
+    /** Yields nothing if no node can tell by the deadline, or a second after the lock manager could not. */
     static void ask(Calls calls, long deadline, Command.ReadPastTables read, Consumer<Optional<Schema>> then) {
         long now = calls.timing().now();
-        long time = Math.min(deadline - now, Timing.LATE_NAMES);
+        long time = deadline - now;
         if (time <= 0 || calls.client().catalog.protocolVersion() < Wire.PAST_TABLES_VERSION) {
             then.accept(Optional.empty());
             return;

@@ -68,7 +68,7 @@ public final class Tables {
         Calls.check(read);
         LateNames.ask(
                 calls,
-                calls.terms().deadline(),
+                Math.min(calls.terms().deadline(), calls.timing().now() + Timing.LATE_NAMES),
                 read,
                 tables -> found.complete(tables.flatMap(known -> known.find(table))));
         return found;

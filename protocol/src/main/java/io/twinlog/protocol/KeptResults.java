@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The column {@code results} of a keyed request's record: a version, and then {@link Results}. The tables of their rows follow as they
  * were then, each as a tally of a step that no program has. One that does not fit has only a checksum of its names, as the tally's count.
+ * The count of one that fits has a bit for each of its indexed columns.
  *
  * @param steps null if they are withheld
  */
@@ -23,6 +24,8 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
 
     /** A kept error has a tally of this step for each table that it may quote, with the number of columns that were dropped by then. */
     private static final int QUOTED_STEP = TABLE_STEP - 1;
+
+    private static final int SLOT_BITS = 62;
 
     /** Stands in place of the results. Its kind is none that exists, so a client that does not know it fails to read it. */
     private static final byte[] WITHHELD = {0, Byte.MAX_VALUE};
@@ -58,12 +61,23 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
             if (results.length + out.size() + table.encodedBytes() <= Limits.KEPT_RESULT_BYTES) {
                 ByteSink definition = new ByteSink(table.encodedBytes());
                 table.write(definition);
-                Results.writeTally(out, TABLE_STEP, table.id(), 0, definition.toByteArray());
+                Results.writeTally(out, TABLE_STEP, table.id(), indexedSlots(table), definition.toByteArray());
             } else {
                 Results.writeTally(out, TABLE_STEP, table.id(), checksumOfNames(table), null);
             }
         }
         return out.toByteArray();
+    }
+
+    private static long indexedSlots(Table table) {
+        return bitsOf(table.indexes().stream()
+                .flatMap(index -> index.definition().columns().stream())
+                .mapToInt(table::slotOf));
+    }
+
+    /** Far slots share their bits with near ones. */
+    private static long bitsOf(IntStream slots) {
+        return slots.mapToLong(slot -> 1L << (slot % SLOT_BITS)).reduce(0, (some, more) -> some | more);
     }
 
     /** The column for an error whose message may quote rows of these tables. It is withheld once one of them loses a column. */
@@ -74,7 +88,11 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
     }
 
     private static long droppedColumns(Table table) {
-        return IntStream.range(0, table.slotCount()).filter(table::isDropped).count();
+        return droppedSlots(table).count();
+    }
+
+    private static IntStream droppedSlots(Table table) {
+        return IntStream.range(0, table.slotCount()).filter(table::isDropped);
     }
 
     private static boolean quotesWhatIsGone(StepResult step, @Nullable Table now) {
@@ -102,20 +120,34 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
         }
         ByteSink out = new ByteSink(kept.length).writeRaw(kept, 0, Version.BYTES);
         try {
-            for (StepResult step : Results.read(Arrays.copyOfRange(kept, Version.BYTES, kept.length))) {
+            List<StepResult> steps = Results.read(Arrays.copyOfRange(kept, Version.BYTES, kept.length));
+            Map<Integer, Long> indexed = indexedSlotsIn(steps);
+            for (StepResult step : steps) {
                 Table table = step.step() == TABLE_STEP ? null : schema.withId(tableIdOf(step));
                 if (table == null ? step.step() != TABLE_STEP && showsRows(step) : !mayRead.test(table.name())) {
                     return withheld(kept);
                 } else if (hasLostItsNames(step, schema) || quotesWhatIsGone(step, table)) {
                     return withheld(kept);
                 }
-                Results.write(out, table == null ? step : withoutDropped(step, table));
+                Results.write(
+                        out, table == null ? step : withoutDropped(step, table, indexed.getOrDefault(table.id(), -1L)));
             }
             return out.toByteArray();
         } catch (MalformedException | IndexOutOfBoundsException notResults) {
             // They are withheld already, or their owner has written something else there.
             return withheld(kept);
         }
+    }
+
+    /** By the table's id. A table is left out if its record does not tell, and one that has only a checksum cannot have lost any. */
+    private static Map<Integer, Long> indexedSlotsIn(List<StepResult> steps) {
+        Map<Integer, Long> slots = new TreeMap<>();
+        for (StepResult step : steps) {
+            if (step.step() == TABLE_STEP && step instanceof StepResult.Tally then && then.count() != 0) {
+                slots.put(then.tableId(), then.last() == null ? 0 : then.count());
+            }
+        }
+        return slots;
     }
 
     private static boolean hasLostItsNames(StepResult step, Schema schema) {
@@ -138,15 +170,32 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
         return new ByteSink().writeRaw(kept, 0, Version.BYTES).toByteArrayWith(WITHHELD);
     }
 
-    private static StepResult withoutDropped(StepResult step, Table table) {
+    private static StepResult withoutDropped(StepResult step, Table table, long indexedThen) {
         if (step instanceof StepResult.OneRow one && one.row() != null) {
             return new StepResult.OneRow(one.step(), one.tableId(), withoutDropped(one.row(), table));
         } else if (step instanceof StepResult.Rows page) {
             List<StoredRow> rows =
                     page.rows().stream().map(row -> withoutDropped(row, table)).toList();
             return new StepResult.Rows(page.step(), page.tableId(), rows, page.more());
+        } else if (step instanceof StepResult.Tally tally
+                && tally.last() != null
+                && (bitsOf(droppedSlots(table)) & indexedThen) != 0) {
+            return new StepResult.Tally(tally.step(), tally.tableId(), tally.count(), keyOf(tally.last(), table));
         }
         return step;
+    }
+
+    /** A count ends at a row's key, or at an index's entry, which has the indexed values before that key. */
+    private static byte[] keyOf(byte[] entry, Table table) {
+        int columns = 0;
+        for (int at = 0; at < entry.length; columns++) {
+            int end = Keys.columnEnd(entry, at);
+            if (end <= at || end > entry.length) {
+                throw new MalformedException("a column passes the end of its key");
+            }
+            at = end;
+        }
+        return Arrays.copyOfRange(entry, Keys.columnStart(entry, columns - table.keyColumns()), entry.length);
     }
 
     private static StoredRow withoutDropped(StoredRow row, Table table) {

@@ -1,10 +1,8 @@
 package io.twinlog.protocol;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.bugs.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,18 +16,35 @@ class KeptResultsTest {
                     List.of("k"),
                     true),
             List.of());
+    private static final Table UNINDEXED =
+            TableChange.NONE.add("w", ColumnType.STRING).applyTo(TABLE);
+    private static final Table INDEXED = UNINDEXED.withIndexes(
+            List.of(new Index(20, new IndexDefinition("by_w", List.of("w"), false), Index.State.READY, "")));
+    private static final List<Value> ENTRY = List.of(Value.of("secret"), Value.of("key"));
 
     @Test
-    @KnownBug(journal = "x1-a-kept-count-shows-a-dropped-value", failsWith = "the kept count")
     void aCountThatEndedInAnIndexKeepsNoValueOfADroppedColumn() {
-        byte[] indexEntry = {'s', 'e', 'c', 'r', 'e', 't'};
-        ByteSink kept = new ByteSink().writeRaw(new byte[Version.BYTES]);
-        Results.writeTally(kept, 0, TABLE.id(), 1, indexEntry);
-        Schema schema =
-                new Schema(2, TABLE.id() + 1, List.of(TableChange.NONE.drop("v").applyTo(TABLE)));
-        assertThat(new String(KeptResults.redact(kept.toByteArray(), schema, table -> true), ISO_8859_1))
-                .as("the kept count")
-                .doesNotContain("secret");
+        Table now = TableChange.NONE.drop("w").applyTo(UNINDEXED);
+        assertThat(endOfKeptCount(List.of(INDEXED), now)).containsExactly(Value.of("key"));
+        assertThat(endOfKeptCount(List.of(), now)).containsExactly(Value.of("key"));
+    }
+
+    @Test
+    void itKeepsItsEndIfAColumnOfNoIndexIsDropped() {
+        assertThat(endOfKeptCount(List.of(INDEXED), TableChange.NONE.drop("v").applyTo(INDEXED)))
+                .isEqualTo(ENTRY);
+    }
+
+    /** @param keptTables none, as in a record of release 0.4 */
+    private static List<Value> endOfKeptCount(List<Table> keptTables, Table now) {
+        ByteSink results = new ByteSink();
+        Results.writeTally(results, 0, TABLE.id(), 1, Keys.encode(ENTRY));
+        byte[] kept = new ByteSink()
+                .writeRaw(new byte[Version.BYTES])
+                .writeRaw(results.toByteArray())
+                .toByteArrayWith(KeptResults.tablesOf(results.toByteArray(), Schema.ofOnly(keptTables)));
+        byte[] shown = KeptResults.redact(kept, Schema.ofOnly(List.of(now)), table -> true);
+        return Keys.decode(((StepResult.Tally) KeptResults.read(shown).steps().get(0)).last());
     }
 
     /** A writer may put anything in its own records. */

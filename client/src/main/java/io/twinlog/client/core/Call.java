@@ -76,6 +76,9 @@ public abstract class Call extends Flight {
 
     Tried tried = Tried.NONE;
 
+    /** When a lock manager first said that it does not know the former names which this call asks for. */
+    long namesForgottenAt = Timing.NEVER;
+
     /** The statement is that of the command's program, if it has one. */
     protected Call(Command command, @Nullable Statement statement, boolean hasEffect, Terms terms) {
         super(terms);
@@ -119,6 +122,12 @@ public abstract class Call extends Flight {
     /** Whether it is a later part of an interactive transaction, which other calls may be waiting for. */
     final boolean holdsLocks() {
         return command instanceof Command.Part part && !part.first();
+    }
+
+    /** Whether it asks how the tables of a lost answer were. */
+    final boolean asksLateNames() {
+        return command instanceof Command.ReadPastTables read
+                && !read.tableIds().isEmpty();
     }
 
     final String kind() {
@@ -196,10 +205,22 @@ public abstract class Call extends Flight {
                 .isPresent();
     }
 
-    /** A node that is behind the schema which the caller knew gives old values, but under the names that the caller means. */
+    /**
+     * A node that is behind the schema which the caller knew gives old values, but under the names that the caller means, if it
+     * has not taken one of the program's for another column's.
+     */
     final void onDone(Reply.Done done, Connection from, Catalog catalog) {
-        Schema last = from.schema().revision() > sentUnder.revision() ? from.schema() : sentUnder;
+        Schema last = from.schema().revision() > sentUnder.revision() || wasTakenOtherwise(from.schema())
+                ? from.schema()
+                : sentUnder;
         done(done, catalog.namesBetween(resent ? sentUnder : last, last, from.schema()));
+    }
+
+    private boolean wasTakenOtherwise(Schema served) {
+        return served.revision() < sentUnder.revision()
+                && command instanceof Command.Read
+                && statement != null
+                && MovedNames.areUsedBy(statement.program(), served, sentUnder);
     }
 
     void fail(ErrorCode code, String message) {

@@ -2,7 +2,9 @@ package io.twinlog.client.core;
 
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.SchemaEdit;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
@@ -10,6 +12,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The tables that nodes have told of. Those that were dropped last stay, since an answer that is still on its way may name them. */
 public final class Catalog {
@@ -143,7 +146,23 @@ public final class Catalog {
             // What an added column was first called is not known, so a later change may have passed that name on.
             if (changed > 1 && table.slotCount() > before.slotCount() && last.revision() - first.revision() > 1) {
                 throw unreadable("their columns changed more than once while the answer was lost");
+            } else if (protocolVersion >= Wire.PAST_TABLES_VERSION && mayHaveChangedTwice(table.id())) {
+                throw unreadable("a name may have passed to another column and back while the answer was lost");
             }
+        }
+
+        /** Each change is of one table, and takes one revision and one id. A new era skips both, and so hides their number. */
+        private boolean mayHaveChangedTwice(int id) {
+            long changes = last.revision() - first.revision();
+            if (changes < 2 || changes != last.nextId() - first.nextId()) {
+                return false;
+            }
+            SchemaEdit edit = SchemaEdit.between(first, last);
+            long ofOthers = Stream.concat(
+                            edit.droppedIds().stream(), edit.tables().stream().map(Table::id))
+                    .filter(changed -> changed != id)
+                    .count();
+            return changes - ofOthers - (first.withId(id) == null ? 1 : 0) >= 2;
         }
     }
 

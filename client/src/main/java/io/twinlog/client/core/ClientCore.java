@@ -168,7 +168,7 @@ public final class ClientCore {
             session.slowDown(call);
         }
         // A failed part has ended its transaction, which must start again from the top.
-        if (passing && retryRefusals && !closed && !(call.command instanceof Command.Part)) {
+        if (passing && (retryRefusals || call.asksLateNames()) && !closed && !(call.command instanceof Command.Part)) {
             call.retryAt = timing.now() + timing.backoff(call.retries++);
             if (call.retryAt < call.runBy()) {
                 call.lastRefusal = failed;

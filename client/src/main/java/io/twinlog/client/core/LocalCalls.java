@@ -47,6 +47,8 @@ final class LocalCalls {
         if (now >= call.runBy()) {
             call.drop();
             return;
+        } else if (call.asksLateNames()) {
+            session.holdConfirmations();
         }
         String chosen = call.node;
         Connection connection = chosen != null ? nodes.connect(nodes.at(chosen)) : anyNodeFor(call, now);
@@ -72,7 +74,7 @@ final class LocalCalls {
     }
 
     private @Nullable Connection anyNodeFor(Call call, long now) {
-        Connection best = call.command instanceof Command.Read read && read.stale()
+        Connection best = (call.command instanceof Command.Read read && read.stale()) || call.asksLateNames()
                 ? nodes.staleReader(now, call.tried)
                 : nodes.reader(now, call.tried);
         return call.prefersFollower && best != null && best == locator.manager()
@@ -81,11 +83,11 @@ final class LocalCalls {
     }
 
     private static boolean canMove(Call call) {
-        return call.node == null && call.command instanceof Command.Read;
+        return call.node == null && (call.command instanceof Command.Read || call.asksLateNames());
     }
 
     private void goElsewhere(Call call, Reply.Failed why) {
-        if (call.node != null) {
+        if (call.node != null || timing.recent() - Timing.LATE_NAMES >= call.namesForgottenAt) {
             call.failed(why);
         } else if (call.command instanceof Command.Read read
                 && (!read.stale() || call.prefersFollower || why.code() == ErrorCode.TIMED_OUT)) {
@@ -128,6 +130,11 @@ final class LocalCalls {
         ErrorCode code = failed.code();
         if (sent.command instanceof Command.Admin) {
             sent.failed(failed);
+        } else if (code == ErrorCode.UNAVAILABLE && sent.asksLateNames()) {
+            if (connectionOf(sent) == locator.manager()) {
+                sent.namesForgottenAt = Math.min(sent.namesForgottenAt, timing.recent());
+            }
+            goElsewhere(sent, failed);
         } else if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.TIMED_OUT) {
             connectionOf(sent).doubtClock();
             connectionOf(sent).node.avoidForReadsUntil = timing.now() + Timing.AVOID_READER;

@@ -191,11 +191,15 @@ final class Session {
         if (call != null) {
             unconfirmedResultBytes += done.result().length;
             if (call.resent && manager.schema().revision() > call.sentUnder.revision()) {
-                confirmFrom = timing.recent() + Timing.LATE_NAMES;
+                holdConfirmations();
             }
             call.onDone(done, manager, catalog);
             afterAnswer();
         }
+    }
+
+    void holdConfirmations() {
+        confirmFrom = timing.recent() + Timing.LATE_NAMES;
     }
 
     void onFailed(Reply.Failed failed) {

@@ -12,7 +12,7 @@ public final class Timing {
     static final long TICK_IDLE = 250 * MS;
 
     static final long CONFIRM = 250 * MS;
-    /** The call has succeeded, so a lost answer does not wait longer than this for a node that remembers its names. */
+    /** Once the lock manager has forgotten the names for a lost answer, the other nodes are asked for so long. */
     public static final long LATE_NAMES = 1000 * MS;
 
     static final long PING_WHEN_WAITING = 50 * MS;

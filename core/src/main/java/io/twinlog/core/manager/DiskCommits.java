@@ -191,8 +191,11 @@ final class DiskCommits implements DiskLog {
         noteRoom();
         context.disk().outbox().tailMap(publishedThrough, false).forEach((index, commit) -> {
             publishedThrough = index;
-            long position = sequencer.publish(index, commit);
             Pending pending = byIndex.remove(index.longValue());
+            if (pending != null && commit.schemaChange() != null) {
+                sequencer.proposeIfAnswering();
+            }
+            long position = sequencer.publish(index, commit);
             if (pending != null) {
                 locks.release(pending.locks);
                 room.reserve(-pending.growthBytes);

@@ -214,6 +214,13 @@ final class Sequencer {
         }
     }
 
+    /** The loop's own answers get the schema at the end of their entry, so a change of it must go into the next. */
+    void proposeIfAnswering() {
+        if (!open.isEmpty()) {
+            propose();
+        }
+    }
+
     /** Gathers what the workers have handed over, and proposes what is due. */
     void poll(long nowNanos) {
         int batchBytes = batchBytes();

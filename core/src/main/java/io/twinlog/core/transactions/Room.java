@@ -92,11 +92,11 @@ public final class Room {
         // The store counts a worker's rows only when its batch ends.
         long used = store.usedBytes();
         return (growth > 0 && used + reservedBytes.get() + growth > limit)
-                || (workspace.putsUsersRows() && isOvershot(store, limit));
+                || (workspace.putsUsersRows() && isOvershot(store, limit, 1));
     }
 
-    private static boolean isOvershot(SharedStore store, long limit) {
-        return store.usedBytes() > limit + limit / OVERSHOOT_DIVISOR + LEAST_OVERSHOOT_BYTES
+    private static boolean isOvershot(SharedStore store, long limit, int overshoots) {
+        return store.usedBytes() > limit + overshoots * (limit / OVERSHOOT_DIVISOR + LEAST_OVERSHOOT_BYTES)
                 || store.reservedBytes() > limit + limit / HOLES_DIVISOR + LEAST_HOLES_BYTES;
     }
 
@@ -113,9 +113,10 @@ public final class Room {
         // Otherwise a queue whose jobs are taken by keyed deletes would turn all the room into records.
         boolean makesRoom = free < beyond && growth < records.growthBytes() && growth <= SMALL_RECORD_BYTES;
         long share = Math.max(beyond, free) / (records.growthBytes() <= SMALL_RECORD_BYTES ? 1 : 2);
-        // The note of a version may go a little further, or the last records to fit would never get theirs.
+        // The note of a version may go as far again, or the last records to fit would never get theirs.
+        // That is more than all workers can have written and not yet counted.
         boolean isNote = records.growthBytes() <= VERSION_NOTE_BYTES;
-        if (growth > 0 && ((!isNote && free < -beyond) || isOvershot(store, tableBytes))) {
+        if (growth > 0 && ((!isNote && free < -beyond) || isOvershot(store, tableBytes, isNote ? 2 : 1))) {
             return true;
         }
         long left = share - records.usedBytes() - records.growthBytes();

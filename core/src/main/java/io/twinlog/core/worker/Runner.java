@@ -376,7 +376,11 @@ final class Runner {
 
     /** A follower has read only what is committed. */
     private void answerAtOnce(Call call, MemoryState memory, @Nullable Failure failure) {
-        if (failure == null) {
+        if (failure == null && call.session.outbox.lacks(memory.schema()) && worker.isBehindView()) {
+            // Its schema must not overtake older answers.
+            call.leaveLines();
+            call.session.intake.wake(call);
+        } else if (failure == null) {
             place.counters.countReads(1);
             call.session.outbox.sendIfNewer(memory.schema());
             call.session.outbox.holdBeside(call.answerPass, result.size());

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * One core's calls, from bytes to answers. Its thread gives each {@link Session} the bytes that have arrived, runs the
@@ -54,6 +55,7 @@ public final class Worker {
     private final List<Intake> inTurn = new ArrayList<>();
 
     private final ArrayDeque<Call> spareCalls = new ArrayDeque<>();
+    private final AtomicInteger viewsToCome = new AtomicInteger();
     private Schema announcedSchema = Schema.EMPTY;
     private long attendAtNanos = Long.MAX_VALUE;
     private long restUntilNanos;
@@ -101,7 +103,16 @@ public final class Worker {
 
     /** Runs from the loop. */
     public void onViewChanged() {
-        execute(parked::wakeAll);
+        viewsToCome.incrementAndGet();
+        execute(() -> {
+            viewsToCome.decrementAndGet();
+            parked.wakeAll();
+        });
+    }
+
+    /** Whether answers from the node's time as the lock manager may still be among this worker's tasks. */
+    boolean isBehindView() {
+        return viewsToCome.get() > 0;
     }
 
     /** Whether its last pass ended before its batch did. */

@@ -15,9 +15,14 @@ import io.twinlog.core.port.Clock;
 import io.twinlog.core.port.HeapGauge;
 import io.twinlog.core.port.Threads;
 import io.twinlog.core.state.MemoryState;
+import io.twinlog.core.state.SchemaChange;
+import io.twinlog.core.state.Writes;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,6 +57,29 @@ class SchemaOrderTest implements Threads, Clock, Desk {
         announce(3);
         catchUp();
         assertThat(heard).containsExactly("schema 1", "schema 2", "answer", "schema 3");
+    }
+
+    @Test
+    void norDoesThatOfAReadWhichTheNodeAnswersOnceItHasLostTheLead() {
+        announce(1);
+        LocalCaller caller = new LocalCaller(worker, this::hear);
+        catchUp();
+        Command read = new Command.Read(new Command.ProgramRef(0, new Program(List.of())), new byte[0], true);
+        caller.send(new Request.Call(2, 1000, 0, null, read));
+
+        connection.send(new Reply.Done(1, 1, 1, new byte[0]));
+        MemoryState memory = new MemoryState(gate, 1, 1, rows);
+        Schema later = new Schema(2, Schema.FIRST_TABLE_ID, List.of());
+        memory.publish(gate.shut(), 1, new SchemaChange.Whole(later, ""), new Writes(new ByteSource(new byte[0])));
+        announce(2);
+        place.setView(gate.shut(), new View.Following(memory));
+        worker.onViewChanged();
+        gate.open();
+        for (int pass = 0; pass < 2; pass++) {
+            var _ = worker.poll(Integer.MAX_VALUE);
+            catchUp();
+        }
+        assertThat(heard).containsExactly("schema 1", "answer", "schema 2", "answer");
     }
 
     private void announce(long revision) {

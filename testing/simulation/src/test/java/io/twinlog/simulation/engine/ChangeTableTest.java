@@ -12,8 +12,10 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Mirror;
+import io.twinlog.client.Options;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
 import io.twinlog.client.Row;
@@ -23,24 +25,38 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
+import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Request;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
+import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.simulation.world.Task;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeTableTest extends EngineScenario {
     private static final TableChange ADD_TIER = NONE.add("tier", INT64, Value.of(7));
+
+    /** The place of {@link #db} among the cluster's clients. */
+    private int client;
+
+    @Override
+    SimulatedClient process() {
+        return cluster.clients().get(client);
+    }
 
     private CompletableFuture<Version> change(String table, TableChange change) {
         return db.tables().changeAsync(table, change);
@@ -218,6 +234,54 @@ class ChangeTableTest extends EngineScenario {
     }
 
     @Test
+    void unlessThatNodeTookOneOfItsNamesForAnotherColumn() {
+        putOneAndAHundredCents();
+        cluster.runFor(100 * MILLISECOND);
+        SimulatedNode behind = follower();
+        cluster.isolate(List.of(behind));
+        giveCentsTheNameOfCount(db);
+
+        Steps steps = new Steps();
+        RowStep get = steps.get(MEMORY, id("a")).expect(with("count", 1));
+        Result stale = await(on(behind).staleReads().runAsync(steps.prepare(), Arguments.none()));
+        assertThat(stale.row(get).orElseThrow().getLong("count")).isOne();
+    }
+
+    @Test
+    void aDiskCommitsAnswerLacksAColumnThatWasAddedJustAfterIt() {
+        await(increment(db, "a", DISK));
+        hangFlushes(100 * MILLISECOND);
+        var _ = increment(db, "takes the first flush", DISK);
+        cluster.runFor(20 * MILLISECOND);
+        Steps steps = new Steps();
+        RowStep old = steps.put(DISK, row("a", 2));
+        CompletableFuture<Result> put = db.runAsync(steps);
+        cluster.runFor(20 * MILLISECOND);
+
+        assertThat(await(change(DISK, ADD_TIER))).isGreaterThan(await(put).version());
+        assertThat(await(put).row(old).orElseThrow().toString()).doesNotContain("tier");
+    }
+
+    @Test
+    @KnownBug(journal = "s9-a-column-is-added-during-a-call", failsWith = "the repeated row")
+    void aKeyedRepeatHasAColumnThatWasAddedJustBeforeItsCommit() {
+        await(increment(db, "a", DISK));
+        Steps steps = new Steps();
+        RowStep old = steps.put(DISK, row("a", 2));
+        Prepared put = steps.prepare();
+        await(db.keyed("makes the tables", new byte[0]).runAsync(put, Arguments.none()));
+        hangFlushes(100 * MILLISECOND);
+        var _ = change(DISK, ADD_TIER);
+        cluster.runFor(20 * MILLISECOND);
+
+        Result first = await(db.keyed("key", new byte[0]).runAsync(put, Arguments.none()));
+        Result repeat = await(db.keyed("key", new byte[0]).runAsync(put, Arguments.none()));
+        assertThat(repeat.row(old).toString())
+                .as("the repeated row")
+                .isEqualTo(first.row(old).toString());
+    }
+
+    @Test
     void aReadIsAnsweredOnlyUnderASchemaThatItAssumes() {
         putOneAndAHundredCents();
         Prepared get = steps(steps -> steps.get(MEMORY, id("a")))
@@ -250,6 +314,98 @@ class ChangeTableTest extends EngineScenario {
         Row row = lostAnswer(MEMORY, () -> giveCentsTheNameOfCount(cluster.connect()));
         assertThat(row.getLong("count")).isOne();
         assertThat(row.getLong("cents")).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itHasThemThoughTheNodeThatItReadsFromIsFrozen(boolean retryRefusals) {
+        putOneAndAHundredCents();
+        SimulatedNode reader = follower();
+        connectAnew(
+                options -> options.readFrom(List.of(reader.seat().address())).retryRefusals(retryRefusals));
+        Row row = lostAnswer(MEMORY, () -> {
+            giveCentsTheNameOfCount(cluster.connect());
+            reader.pause();
+        });
+        assertThat(row.getLong("count")).isOne();
+    }
+
+    @Test
+    void andThoughNoNodeAnswersForAWhile() {
+        assertThat(answerWhoseNamesAreOutOfReach(3 * SECOND).getLong("count")).isOne();
+    }
+
+    @Test
+    @KnownBug(journal = "s9-late-names-that-no-node-gives", failsWith = "its rows cannot be read")
+    void andThoughNoneDoesUntilItsDeadline() {
+        assertThat(answerWhoseNamesAreOutOfReach(70 * SECOND).getLong("count")).isOne();
+    }
+
+    /** Every node freezes when the client first asks for the names. */
+    private Row answerWhoseNamesAreOutOfReach(long nanos) {
+        putOneAndAHundredCents();
+        CompletableFuture<Boolean> asked = new CompletableFuture<>();
+        cluster.observeClients(new SimulatedClient.Observer() {
+            @Override
+            public void sent(Task from, long clientId, Request.Call call) {
+                if (call.command() instanceof Command.ReadPastTables && asked.complete(true)) {
+                    cluster.nodes().forEach(SimulatedNode::pause);
+                    cluster.world().after(nanos, () -> cluster.nodes().forEach(SimulatedNode::resume));
+                }
+            }
+
+            @Override
+            public void done(long clientId, long sequence) {}
+        });
+        connectAnew(options -> options);
+        Row row = lostAnswer(MEMORY, () -> giveCentsTheNameOfCount(cluster.connect()));
+        assertThat(asked).isDone();
+        return row;
+    }
+
+    private void connectAnew(UnaryOperator<Options> adjust) {
+        client = cluster.clients().size();
+        db = cluster.connect(adjust);
+        await(db.tables().schemaAsync());
+    }
+
+    @Test
+    void aLostAnswerIsNotReadWithTheWrongNamesIfTheyWereTradedAndTradedBack() {
+        Row row = answerLostBetweenTwoTrades(() -> {
+            crowdOutFormerTables();
+            reset();
+        });
+        assertThatThrownBy(() -> row.getLong("data")).hasMessageContaining("and back");
+    }
+
+    @Test
+    @KnownBug(journal = "s9-late-names-that-no-node-gives", failsWith = "the column that was read")
+    void norIsOneAtFeatureLevelThree() {
+        restartWith(3, FeatureLevel.RELEASE_0_4);
+        Row row = answerLostBetweenTwoTrades(() -> {});
+        assertThat(CompletableFuture.completedFuture(row)
+                        .thenApply(read -> read.isNull("data"))
+                        .exceptionally(unreadable -> false)
+                        .join())
+                .as("the column that was read is the empty one")
+                .isFalse();
+    }
+
+    /** A row whose count was called data when it was read. Its client has heard of neither change. */
+    private Row answerLostBetweenTwoTrades(Runnable afterwards) {
+        Twinlog other = cluster.connect();
+        await(increment(db, "a", DISK));
+        TableChange trade = NONE.rename("count", "data").rename("data", "count");
+        Steps steps = new Steps();
+        RowStep old = steps.delete(DISK, id("a"));
+        process().openSockets().forEach(socket -> socket.stall(300 * MILLISECOND));
+        return lostAnswer(steps, old, () -> {
+            await(other.tables().changeAsync(DISK, trade));
+            cluster.runFor(400 * MILLISECOND);
+            assertThat(await(other.reads().getAsync(DISK, id("a")))).isEmpty();
+            await(other.tables().changeAsync(DISK, trade));
+            afterwards.run();
+        });
     }
 
     @Test
@@ -354,7 +510,10 @@ class ChangeTableTest extends EngineScenario {
     /** The row that a put replaced. Its client gets the answer only after the other things have happened. */
     private Row lostAnswer(String table, Runnable meanwhile) {
         Steps steps = new Steps();
-        RowStep old = steps.put(table, row("a", 2));
+        return lostAnswer(steps, steps.put(table, row("a", 2)), meanwhile);
+    }
+
+    private Row lostAnswer(Steps steps, RowStep old, Runnable meanwhile) {
         stallReplies(FOR_EVER);
         CompletableFuture<Result> call = db.withTimeout(Duration.ofMinutes(1)).runAsync(steps);
         cluster.runFor(MILLISECOND);

@@ -1,11 +1,15 @@
 package io.twinlog.simulation.engine;
 
+import static io.twinlog.client.TableBuilder.memoryTable;
+import static io.twinlog.protocol.ColumnType.STRING;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
+import io.twinlog.client.Twinlog;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.protocol.KeyedRequests;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +37,39 @@ class FullTablesKeysTest extends EngineScenario {
 
         assertThat(list(Scan.of(KeyedRequests.ON_DISK.name()))).isNotEmpty();
         assertThat(list(Scan.of(KeyedRequests.IN_MEMORY.name()))).noneMatch(record -> record.isNull("answer"));
+    }
+
+    @Test
+    void soDoesOneAfterWhichTheTablesTurnOutToHavePassedTheirLimit() {
+        create(memoryTable("tiny").key("id", STRING).unordered());
+        load(900, (steps, number) -> steps.put(MEMORY, id(numbered(number)).and("data", new byte[1000])));
+        await(delete(-1));
+        cluster.runFor(SECOND);
+        stallReplies(100 * MILLISECOND);
+        CompletableFuture<Result> unnoted = delete(-2);
+        cluster.runFor(20 * MILLISECOND);
+        process().task().pause();
+
+        Twinlog other = cluster.connect();
+        for (int row = 0; await(swapForTinyRows(other, row).handle((_, error) -> error == null)); ) {
+            row++;
+        }
+        assertThat(status(manager()).memoryUsedBytes()).isGreaterThan((1 << 20) + (40 << 10));
+        process().task().resume();
+        await(unnoted);
+        cluster.runFor(SECOND);
+
+        assertThat(list(Scan.of(KeyedRequests.IN_MEMORY.name())))
+                .hasSize(2)
+                .noneMatch(record -> record.isNull("answer"));
+    }
+
+    /** It seems to shrink the tables, but tiny rows cost more than their bytes. */
+    private static CompletableFuture<Result> swapForTinyRows(Twinlog client, int row) {
+        return client.runAsync(steps(steps -> {
+            steps.delete(MEMORY, id(numbered(row)));
+            many(40, number -> steps.put("tiny", id(Integer.toString(row * 40 + number, 36))));
+        }));
     }
 
     private CompletableFuture<Result> putLarge(int row) {
