@@ -4,8 +4,8 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 
 | bug | state |
 | --- | --- |
-| [A broker that was given only the seat that a restore left behind never finds the new cluster](b7-broker-knows-only-the-seat-left-behind.md) | Open |
 | [Any user can take another's client ID, and keys are not salted](b10-any-user-takes-any-id.md) | Open |
+| [On small machines, faults that come close together make calls late](f1-faults-close-together-make-calls-late.md) | Open |
 | [One run of churn paused all commits for a second](f3-one-pause-of-a-second.md) | Open |
 | [The default memory holds 1,175 MiB of tables, and not 1,250](f4-less-room-for-tables.md) | Open |
 | [In a storm of transactions, refusals come after their deadlines](f7-a-storm-of-transactions-ends-late.md) | Open |
@@ -13,15 +13,17 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A machine that is rolled back with its memory loses commits](h10-machine-rolled-back-with-its-memory.md) | Open |
 | [With a thousand clients in one process, calls end late](j8-a-thousand-clients-end-calls-late.md) | Open |
 | [A committed HTTP write is told "unknown" when its answer has no room](k11-http-answer-without-room.md) | Open |
-| [A late answer's rows cannot be read after a failover, though nodes know their names](s9-late-names-are-not-found-after-a-failover.md) | Open |
+| [An answer can differ from its version by a column that is added meanwhile](s9-a-column-is-added-during-a-call.md) | Open |
+| [A late answer's names are not known if no node gives them](s9-late-names-that-no-node-gives.md) | Open |
 | [Below feature level 4, a wall clock that comes back ahead expires disk rows](t1-folders-of-0-4-have-no-time.md) | Open |
-| [Disk tables expire one after another](t4-many-tables-expire-in-turn.md) | Open |
-| [A keyed request's kept count holds a dropped column's value](x1-a-kept-count-shows-a-dropped-value.md) | Open |
+| [A client that left a long backlog on a slow link passes for live, and loses part of it](a-backlog-on-a-slow-link-is-cut-short.md) | Open |
+| [A copy gives a wrong disk row a majority](a-copy-gives-a-wrong-row-a-majority.md) | Open |
+| [After a restore, a new Java client keeps to the seat that was left behind](a-new-client-keeps-to-the-seat-left-behind.md) | Open |
 | [After a planned restart during an outage, a majority waits for every seat](a-restart-in-an-outage-waits-for-every-seat.md) | Open |
 | [A user that is deleted and inserted in one transaction keeps its roles](a-user-replaced-in-one-transaction.md) | Open |
+| [A node that returns alone names the seats of long ago](old-seats-after-a-kill.md) | Open |
 | [Old verdicts take the disks of a majority that was restored](old-verdicts-take-restored-disks.md) | Open |
 | [A seat that missed a change back on 0.4.0 never rejoins after an era](seats-that-changed-back-on-0-4.md) | Open |
-| [The status does not say that the credentials are held](the-status-omits-held-credentials.md) | Open |
 | [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | Partly fixed |
 | [One fast clock made the next era lower](h3-one-fast-clock-lowers-the-next-era.md) | Partly fixed |
 | [One slow clock made versions fall after a restore](h3-one-slow-clock-after-a-restore.md) | Partly fixed |
@@ -29,13 +31,20 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [After a power cut, a bad bit passed for a torn tail](h8-bad-bit-passes-for-a-torn-tail.md) | Partly fixed |
 | [A machine from before the cluster grew serves alone](h10-folder-from-before-the-cluster-grew.md) | Partly fixed |
 | [Many transactions of 300 reads collapsed](n18-transactions-of-300-reads-collapse.md) | Partly fixed |
+| [One locked row held up the expiry of its table, or the sweep of its lease](t3-one-locked-row-stops-expiry.md) | Partly fixed |
 | [Disk rows expired more slowly than they were written](t4-disk-rows-expire-too-slowly.md) | Partly fixed |
+| [A keyed request's kept error quoted dropped values](x1-a-kept-error-quotes-dropped-values.md) | Partly fixed |
 | [`revoke` reported success while a cut-off node honoured the token](x2-revoke-succeeds-past-a-cut-off-node.md) | Partly fixed |
+| [A stop that was forced by a second signal left a majority of folders trusted](a-second-signal-leaves-folders-trusted.md) | Partly fixed |
 | [A torn row that held a copy of a log passed for damage](a-stored-log-passes-for-damage.md) | Partly fixed |
 | [Backlogs behind CONNECTs filled a broker's memory](backlogs-fill-a-brokers-memory.md) | Partly fixed |
 | [A node that gets SIGTERM while it starts exits with 143](early-sigterm-exits-with-143.md) | Partly fixed |
 | [Epochs were used again after every machine booted from a snapshot](epochs-after-secret-snapshots.md) | Partly fixed |
 | [Folders that a majority left on its old machines pass for current](folders-left-on-the-old-machines.md) | Partly fixed |
+| [Restored founders did not wait for a listed seat whose name they had once seen](restored-founders-pass-over-known-names.md) | Partly fixed |
+| [A move of a seat was done and not recorded](seat-move-is-not-recorded.md) | Partly fixed |
+| [Two histories from one snapshot gave their tables the same ids](two-histories-share-table-ids.md) | Partly fixed |
+| [At feature level 3, a node that missed its verdict served its wrong row](verdicts-are-missed-at-level-3.md) | Partly fixed |
 | [A crowd of devices kept a busy broker working for those that had given up](b1-a-crowd-outwaits-its-own-connects.md) | Fixed |
 | [Connected clients lost messages while Twinlog was down](b1-connected-clients-depend-on-twinlog.md) | Fixed |
 | [Logins blocked the broker's threads](b1-logins-block-the-brokers-threads.md) | Fixed |
@@ -59,6 +68,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [An admission that committed late was never released](b6-late-admission-is-never-released.md) | Fixed |
 | [A release was given up when a column was renamed](b6-release-abandoned-after-a-rename.md) | Fixed |
 | [After a restore, a broker kept to the seat that was left behind](b7-broker-keeps-to-the-seat-left-behind.md) | Fixed |
+| [A broker that was given only the seat that a restore left behind never found the new cluster](b7-broker-knows-only-the-seat-left-behind.md) | Fixed |
 | [After a restore a broker refused everyone](b7-broker-refuses-all-after-a-restore.md) | Fixed |
 | [`rotate --retire --to` dropped every device](b7-rotation-drops-every-device.md) | Fixed |
 | [One deaf device stopped the tutorial broker's evictions](b8-tutorial-broker-blocks.md) | Fixed |
@@ -206,11 +216,16 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A mirror said that a row was absent after a rename](s7-a-mirror-goes-empty-after-a-rename.md) | Fixed |
 | [An HTTP watch with a prefix got 404 when it resumed after a drop](s8-a-prefix-is-read-by-the-present-schema.md) | Fixed |
 | [A watch that resumed after a drop skipped the table's last changes](s8-a-watch-skips-the-last-changes.md) | Fixed |
+| [A deposed lock manager could send a later schema before an earlier answer](s9-a-deposed-node-sends-a-later-schema-first.md) | Fixed |
+| [A disk commit's answer showed a column that was added after it](s9-a-disk-commit-shows-a-later-column.md) | Fixed |
 | [The rows of a lost answer could not be read after a change of the schema](s9-a-lost-answer-is-unreadable.md) | Fixed |
 | [A listing went on from a lost answer in the order of another index](s9-a-lost-page-takes-a-new-index.md) | Fixed |
+| [A stale read mixed two meanings of one name](s9-a-stale-read-mixes-two-meanings-of-a-name.md) | Fixed |
 | [An ordinary answer got the names of a later rename](s9-an-answer-is-overtaken-by-a-rename.md) | Fixed |
 | [A keyed request's repeated answer had later column names](s9-kept-answer-gets-later-names.md) | Fixed |
 | [A repeated answer had the newest names if its first client died at the commit](s9-kept-answer-of-a-client-that-died.md) | Fixed |
+| [A late answer's rows could not be read after a failover, though nodes knew their names](s9-late-names-are-not-found-after-a-failover.md) | Fixed |
+| [A late answer was read with the wrong names if they had been traded and traded back](s9-names-that-were-traded-back.md) | Fixed |
 | [A watch's old changes got the later names of their columns](s9-old-changes-get-later-names.md) | Fixed |
 | [A client of 0.3.0 misread changed tables, and mislabelled backups](s10-a-client-of-0-3-misreads-changed-tables.md) | Fixed |
 | [The first stale HTTP read on a cut-off node failed](s11-a-stale-http-read-needs-the-lock-manager.md) | Fixed |
@@ -220,8 +235,8 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Rows that were exported and imported never expired](t2-import-ends-expiry.md) | Fixed |
 | [A whole imported row kept a time to live](t2-imported-row-keeps-a-time-to-live.md) | Fixed |
 | [A locked range of an index held up its table's expiry](t3-locked-index-range-stops-expiry.md) | Fixed |
-| [One locked row held up the expiry of its table, or the sweep of its lease](t3-one-locked-row-stops-expiry.md) | Fixed |
-| [A keyed request's kept error quoted dropped values](x1-a-kept-error-quotes-dropped-values.md) | Fixed |
+| [Disk tables expired one after another](t4-many-tables-expire-in-turn.md) | Fixed |
+| [A keyed request's kept count held a dropped column's value](x1-a-kept-count-shows-a-dropped-value.md) | Fixed |
 | [A writer could stop nodes with a bad record of its own key](x1-bad-record-stops-the-nodes.md) | Fixed |
 | [A dropped column's values reached later readers](x1-dropped-column-is-sent.md) | Fixed |
 | [Dropped columns, and kept rows of dropped tables, were in later backups](x1-dropped-values-are-in-backups.md) | Fixed |
@@ -236,6 +251,8 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [One credential with a time to live locked out all later ones](x4-expiring-credential-locks-out-later-ones.md) | Fixed |
 | [A new token went into a file that everyone could read](x5-token-in-a-file-that-everyone-can-read.md) | Fixed |
 | [A closed connection kept its place under its user's limit on sessions](a-closed-connection-keeps-its-session-place.md) | Fixed |
+| [A dead leader's last report cost a disk its vote](a-dead-leaders-report-cost-a-disk-its-vote.md) | Fixed |
+| [A client whose connection another plugin had destroyed was still heard](a-destroyed-connection-goes-unnoticed.md) | Fixed |
 | [A node that goes back to 0.4.0 counts as rebooted](a-downgrade-counts-as-a-reboot.md) | Fixed |
 | [A `seats lost` that failed later reset a healthy cluster](a-failed-order-leaves-an-era.md) | Fixed |
 | [A heap that was full for a moment left a mirror wrong for good](a-full-heap-leaves-a-mirror-wrong.md) | Fixed |
@@ -245,9 +262,12 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A node that had just become ready refused good tokens](a-ready-node-refuses-a-good-token.md) | Fixed |
 | [A replica stopped for two reports that were far apart](a-replica-adds-up-old-contradictions.md) | Fixed |
 | [A read replica applied one history's entries on top of another's](a-replica-mixes-two-histories.md) | Fixed |
+| [After a short cut, a replica showed newer rows to a revoked token](a-replica-shows-newer-rows-after-a-short-cut.md) | Fixed |
 | [A second `onlyWhile` dropped the first](a-second-condition-drops-the-first.md) | Fixed |
-| [A stop that was forced by a second signal left a majority of folders trusted](a-second-signal-leaves-folders-trusted.md) | Fixed |
+| [A stream of new credentials kept a node from taking tokens](a-stream-of-credentials-keeps-a-node-barred.md) | Fixed |
 | [A grant of more rights ended that credential's HTTP requests](a-wider-grant-ends-http-requests.md) | Fixed |
+| [A restart of an acceptor left client IDs taken, and a broker that answered no CONNECT](an-acceptors-stop-strands-admissions.md) | Fixed |
+| [A seat that had just been added was ready before it took tokens](an-added-seat-is-ready-before-its-credentials.md) | Fixed |
 | [An embedded `close()` overlooked a node that had just been started](an-embedded-close-overlooks-a-new-node.md) | Fixed |
 | [An empty reply stopped a copy of the memory tables](an-empty-reply-stops-a-copy.md) | Fixed |
 | [An era that began before the first epoch ended that epoch at once](an-era-at-the-founding-resets-twice.md) | Fixed |
@@ -267,6 +287,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A disabled user was let in over STOMP for up to a second](c9-disabled-user-is-let-in-for-a-second.md) | Fixed |
 | [`certs` signed with the key of another authority](certs-signs-with-the-wrong-key.md) | Fixed |
 | [A key of a dropped table stayed in the store's manifest](dropped-key-stays-in-the-manifest.md) | Fixed |
+| [An embedded `start` waited for ever if nodes were started in another order than they were closed in](embedded-starts-out-of-order-hang.md) | Fixed |
 | [The wrong side called itself forked when entries came before their beacon](entries-come-before-their-beacon.md) | Fixed |
 | [Full links carried two thirds of what they could](full-links-recover-slowly.md) | Fixed |
 | [A huge --lost-after-silence-ms stopped the lock manager](huge-lost-after-silence-stops-the-node.md) | Fixed |
@@ -295,16 +316,21 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Colocated brokers got no backup](plugin-is-not-serializable.md) | Fixed |
 | [The plugin outlived its broker](plugin-outlives-its-broker.md) | Fixed |
 | [Two recovered folders could found one cluster](recovered-folders-found-one-cluster.md) | Fixed |
+| [Restored founders with old settings went on beside a seat that knew better](removed-founders-go-on-beside-a-waiting-seat.md) | Fixed |
 | [A restored founder overruled the intact majority](restored-founder-overrules-the-majority.md) | Fixed |
 | [Restored founders did not wait for the seats in their settings](restored-founders-ignore-listed-seats.md) | Fixed |
 | [Watches that resumed over large deletes froze node after node](resumed-watches-freeze-a-node.md) | Fixed |
-| [A move of a seat was done and not recorded](seat-move-is-not-recorded.md) | Fixed |
+| [A credential that revoked itself was told that no seat had confirmed](revoke-names-seats-that-obeyed.md) | Fixed |
 | [A move of a seat returned before its node was there](seat-move-returns-too-soon.md) | Fixed |
 | [`seats lost` failed just after a start, and was silent about the credentials](seats-lost-comes-too-early.md) | Fixed |
 | [`seats lost` put an outvoted disk back to work](seats-lost-pardons-an-outvoted-disk.md) | Fixed |
+| [Watchers that had stopped reading made a node refuse its metrics](stalled-watchers-hide-the-metrics.md) | Fixed |
+| [The status did not say that the credentials were held](the-status-omits-held-credentials.md) | Fixed |
 | [Two checks of the simulator excused more than they meant to](two-excuses-were-too-wide.md) | Fixed |
+| [Seeds that blamed the product for a right answer](two-seeds-blamed-a-right-answer.md) | Fixed |
 | [`verify` took the disks of a majority](two-verdicts-end-the-cluster.md) | Fixed |
 | [A node that `verify` had outvoted copied from another such node](two-wrong-nodes-copy-each-other.md) | Fixed |
 | [Nodes that differed in --silence-ms were not ready](unequal-silence-makes-nodes-unready.md) | Fixed |
+| [A large batch of changes made a node refuse its status](unread-changes-hide-the-status.md) | Fixed |
 | [The users of a dropped table kept their roles](users-of-a-dropped-table-keep-their-roles.md) | Fixed |
 | [Transactions that waited to begin had no limit](waiting-transactions-have-no-limit.md) | Fixed |

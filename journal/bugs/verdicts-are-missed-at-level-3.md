@@ -1,4 +1,4 @@
-# At feature level 3, a node that missed its verdict served its wrong row (partly fixed)
+# At feature level 3, a node that missed its verdict served its wrong row
 
 - **Found by** an independent test of the core.
 - **How it showed.** The level was held at 3. `verify` outvoted a node, which was killed before it heard that. After its restart it served the wrong row.
