@@ -21,6 +21,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [After a restore, a new Java client keeps to the seat that was left behind](a-new-client-keeps-to-the-seat-left-behind.md) | Open |
 | [After a planned restart during an outage, a majority waits for every seat](a-restart-in-an-outage-waits-for-every-seat.md) | Open |
 | [A user that is deleted and inserted in one transaction keeps its roles](a-user-replaced-in-one-transaction.md) | Open |
+| [After quick restarts, an embedded node follows only one log](an-embedded-node-misses-one-log.md) | Open |
 | [A node that returns alone names the seats of long ago](old-seats-after-a-kill.md) | Open |
 | [Old verdicts take the disks of a majority that was restored](old-verdicts-take-restored-disks.md) | Open |
 | [A seat that missed a change back on 0.4.0 never rejoins after an era](seats-that-changed-back-on-0-4.md) | Open |
