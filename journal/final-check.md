@@ -103,7 +103,7 @@ A recorder also died when `db.epoch()` threw. The checker now also demands a res
 | finding | seen | state |
 | --- | --- | --- |
 | 1. An ordinary answer was read with the names of a later rename. A transaction put `a=1, b=2`, got that row, and saw `a=2, b=1`. It took no fault, only a worker that was one flush late | Four runs of four, up to `03caae81`: 16 of 181,341 calls, while the two columns kept trading names | **Fixed** in `fb04712f`. Then none of 160,428 calls |
-| 2. Disk tables expire one after another, a flush each. With one row due in each of 400 tables, the last went 2.2 to 4.1 s late. With all in one table it was 0.2 to 0.55 s | Two runs, up to `03caae81`, on a busy machine | **Open** when last run. Late, never early |
+| 2. Disk tables expire one after another, a flush each. With one row due in each of 400 tables, the last went 2.2 to 4.1 s late. With all in one table it was 0.2 to 0.55 s | Two runs, up to `03caae81`, on a busy machine | [Fixed](bugs/t4-many-tables-expire-in-turn.md) since |
 
 ### Smaller runs
 
