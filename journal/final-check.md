@@ -4,6 +4,8 @@ An independent check of each promise against what clients sent and got back whil
 
 ## Release 0.5.0
 
+[A later run](last-check-0.5.md) repeated this check after the last fixes.
+
 The code checked is `493514b7`, in one run of nine seats. **No committed value was answered wrongly, no acknowledged write was lost, no call of the wave failed, and no node passed its 2 GiB.**
 Some answers had [other columns than those of their version](#columns-of-another-moment). Smaller runs before it gave [two findings](#findings-in-050), of which one is fixed.
 

@@ -20,6 +20,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A copy gives a wrong disk row a majority](a-copy-gives-a-wrong-row-a-majority.md) | Open |
 | [After a restore, a new Java client keeps to the seat that was left behind](a-new-client-keeps-to-the-seat-left-behind.md) | Open |
 | [After a planned restart during an outage, a majority waits for every seat](a-restart-in-an-outage-waits-for-every-seat.md) | Open |
+| [A watch that is resumed across a reset misses the drop of its table](a-resumed-watch-misses-a-drop.md) | Open |
 | [A user that is deleted and inserted in one transaction keeps its roles](a-user-replaced-in-one-transaction.md) | Open |
 | [After quick restarts, an embedded node follows only one log](an-embedded-node-misses-one-log.md) | Open |
 | [A node that returns alone names the seats of long ago](old-seats-after-a-kill.md) | Open |

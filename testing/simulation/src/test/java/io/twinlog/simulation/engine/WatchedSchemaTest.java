@@ -6,6 +6,7 @@ import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Row;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.WatchEvent;
@@ -75,6 +76,24 @@ class WatchedSchemaTest extends EngineScenario {
             reset();
         });
         assertThat(heard).containsExactly("Gap", "Ended");
+    }
+
+    @Test
+    @KnownBug(journal = "a-resumed-watch-misses-a-drop", failsWith = "the events of the resumed watch")
+    void soDoesANewWatchThatResumesFromAVersionOfThatTable() {
+        Version seen = run(steps -> steps.put(DISK, row("a", 1))).version();
+        await(db.tables().dropAsync(DISK));
+        create(counters(diskTable(DISK)));
+        reset();
+
+        await(cluster.connect().watchAsync(DISK, List.of(), seen, this::hear));
+        run(steps -> steps.put(DISK, row("a", 9)));
+        cluster.runFor(5 * SECOND);
+
+        assertThat(heard)
+                .as("the events of the resumed watch")
+                .contains("Ended")
+                .doesNotContain("count=9");
     }
 
     @ParameterizedTest
