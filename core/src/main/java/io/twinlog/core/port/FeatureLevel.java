@@ -14,8 +14,11 @@ public final class FeatureLevel {
     /** All that release 0.5 adds. */
     public static final int RELEASE_0_5 = 4;
 
+    /** All that release 0.6 adds. */
+    public static final int RELEASE_0_6 = 5;
+
     public static final int LOWEST = RELEASE_0_3;
-    public static final int HIGHEST = RELEASE_0_5;
+    public static final int HIGHEST = RELEASE_0_6;
 
     private FeatureLevel() {}
 }
