@@ -11,9 +11,9 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
-    <artemis.version>2.57.0</artemis.version>
+    <artemis.version>2.58.0</artemis.version>
     <!-- The one that Artemis ships. -->
-    <netty.version>4.1.137.Final</netty.version>
+    <netty.version>4.1.142.Final</netty.version>
   </properties>
 
   <dependencies>
