@@ -40,7 +40,6 @@ public final class SimulatedCluster implements AutoCloseable {
     private final Function<ClusterSettings, NodeSettings> configure;
     private final List<Seat> firstSeats;
     private final List<SimulatedNode> nodes = new ArrayList<>();
-    private final List<SimulatedNode> declaredLost = new ArrayList<>();
     private final List<SimulatedClient> clients = new ArrayList<>();
     private final List<SimulatedNode.Observer> observers = new ArrayList<>();
     private final List<SimulatedClient.Observer> clientObservers = new ArrayList<>();
@@ -177,7 +176,6 @@ public final class SimulatedCluster implements AutoCloseable {
 
     public CompletableFuture<OrderResult> declareLost(SimulatedNode asked, List<SimulatedNode> lost) {
         world.trace().note("* {} is told that {} are lost", asked, lost);
-        declaredLost.addAll(lost);
         CompletableFuture<OrderResult> result = new CompletableFuture<>();
         SimulatedNode.Life life = asked.life();
         life.task()
@@ -185,10 +183,6 @@ public final class SimulatedCluster implements AutoCloseable {
                         .cluster()
                         .declareLost(lost.stream().map(SimulatedNode::name).toList(), result::complete));
         return answerOnDeath(life, result);
-    }
-
-    public boolean wasDeclaredLost(SimulatedNode node) {
-        return declaredLost.contains(node);
     }
 
     public CompletableFuture<OrderResult> changeSeats(SimulatedNode asked, List<SimulatedNode> seated) {

@@ -1,7 +1,5 @@
 package io.twinlog.simulation.faults;
 
-import static io.twinlog.simulation.world.Time.SECOND;
-
 import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.simulation.SimulatedCluster;
@@ -9,7 +7,7 @@ import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Dice;
 import java.util.List;
 
-/** In some runs, nodes begin as one of the last two releases, and are upgraded among the faults. */
+/** In some runs, nodes begin as the last release, and are upgraded among the faults. */
 public final class Upgrades {
     private final SimulatedCluster cluster;
     private final Dice dice;
@@ -22,12 +20,7 @@ public final class Upgrades {
         this.dice = dice;
         this.operator = operator;
         this.old = List.copyOf(dice.some(cluster.nodes(), dice.pick(0, 0, 0, 0, 0, 0, 0, 1, 2, 99)));
-        int level = dice.pick(FeatureLevel.RELEASE_0_3, FeatureLevel.RELEASE_0_4, FeatureLevel.RELEASE_0_4);
-        old.forEach(node -> install(level, node));
-    }
-
-    public boolean hasOldNodes() {
-        return !old.isEmpty();
+        old.forEach(node -> install(FeatureLevel.RELEASE_0_5, node));
     }
 
     /** Upgrades most of the old nodes within this time. */
@@ -37,20 +30,6 @@ public final class Upgrades {
             if (node.isReplica() || dice.chance(0.8)) {
                 cluster.world().after(dice.nextLong(duration), () -> upgrade(node));
             }
-        }
-        old.forEach(this::upgradeIfLeftBehind);
-    }
-
-    /** An era raises the level past the seats that were declared lost, and the manual says to upgrade those. */
-    private void upgradeIfLeftBehind(SimulatedNode node) {
-        int highest = node.settings().cluster().highestLevel();
-        if (cluster.wasDeclaredLost(node)
-                && cluster.nodes().stream()
-                        .anyMatch(other ->
-                                other.running() && other.node().cluster().featureLevel() > highest)) {
-            upgrade(node);
-        } else if (highest < FeatureLevel.HIGHEST) {
-            cluster.world().after(SECOND, () -> upgradeIfLeftBehind(node));
         }
     }
 
@@ -68,13 +47,7 @@ public final class Upgrades {
 
     private void upgrade(SimulatedNode node) {
         if (node.settings().cluster().highestLevel() < FeatureLevel.HIGHEST) {
-            cluster.world()
-                    .trace()
-                    .note(
-                            node.settings().cluster().highestLevel() == FeatureLevel.RELEASE_0_3
-                                    ? "* {} is upgraded from 0.3"
-                                    : "* {} is upgraded from 0.4",
-                            node);
+            cluster.world().trace().note("* {} is upgraded", node);
             install(FeatureLevel.HIGHEST, node);
             if (node.running()) {
                 node.kill();

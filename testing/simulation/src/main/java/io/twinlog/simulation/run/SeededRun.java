@@ -7,7 +7,6 @@ import io.twinlog.checker.Checker;
 import io.twinlog.checker.Report;
 import io.twinlog.checker.history.History;
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.brokers.Brokers;
@@ -18,7 +17,6 @@ import io.twinlog.simulation.checks.NoDeadCall;
 import io.twinlog.simulation.checks.NoFalseAlarm;
 import io.twinlog.simulation.checks.NothingNewEarly;
 import io.twinlog.simulation.faults.Bursts;
-import io.twinlog.simulation.faults.FaultKind;
 import io.twinlog.simulation.faults.Nemesis;
 import io.twinlog.simulation.faults.Operator;
 import io.twinlog.simulation.faults.Upgrades;
@@ -98,11 +96,9 @@ public final class SeededRun {
         WorkloadSettings load = new WorkloadSettings(
                 "t_", dice.pick(2, 4, 4, 8, 8, 16), Duration.ofNanos(commit / 4), Set.copyOf(setup.features()));
         workload = new Workload(connectClients(), bursts, history, load, dice.nextLong());
-        churn = new SchemaChurn(
-                world, cluster.connect(), bursts, setup.dropsSessions(), fullness::takeSeen, this::isUpgraded);
+        churn = new SchemaChurn(world, cluster.connect(), bursts, setup.dropsSessions(), fullness::takeSeen);
         brokers = hasBrokers(seed) ? new Brokers(cluster, dice.fork(), bursts) : null;
-        boolean jumpsCount = setup.faults().contains(FaultKind.CLOCK_JUMP) && upgrades.hasOldNodes();
-        expiringRows = hasExpiry(seed) ? new ExpiringRows(cluster, bursts, dice.fork(), jumpsCount) : null;
+        expiringRows = hasExpiry(seed) ? new ExpiringRows(cluster, bursts, dice.fork()) : null;
         keyedWrites = hasExpiry(seed) ? new KeyedWrites(cluster, bursts, dice.fork()) : null;
     }
 
@@ -132,12 +128,6 @@ public final class SeededRun {
                 world.now(),
                 run.history.transactions().size(),
                 trace.counts());
-    }
-
-    private boolean isUpgraded() {
-        return cluster.findLeader()
-                .filter(leader -> leader.node().cluster().featureLevel() >= FeatureLevel.RELEASE_0_4)
-                .isPresent();
     }
 
     private List<Twinlog> connectClients() {

@@ -41,21 +41,18 @@ public final class ExpiringRows {
     private final Scheduler scheduler;
     private final Dice dice;
     private final boolean onDisk;
-    private final boolean jumpsCount;
     private final List<Write> known = new ArrayList<>();
     private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     private int writes;
     private boolean stopping;
 
-    /** @param jumpsCount whether wall clocks jump below feature level 4, where a disk row's time goes by one after a reset */
-    public ExpiringRows(SimulatedCluster cluster, Scheduler scheduler, Dice dice, boolean jumpsCount) {
+    public ExpiringRows(SimulatedCluster cluster, Scheduler scheduler, Dice dice) {
         this.cluster = cluster;
         this.world = cluster.world();
         this.db = cluster.connect();
         this.scheduler = scheduler;
         this.dice = dice;
         this.onDisk = dice.nextBoolean();
-        this.jumpsCount = jumpsCount;
         create();
     }
 
@@ -118,8 +115,7 @@ public final class ExpiringRows {
     }
 
     private boolean isJudged(Write write, Page page) {
-        return write.version().epoch() == page.version().epoch()
-                || (onDisk && (!jumpsCount || write.lastsUntil() == NEVER));
+        return write.version().epoch() == page.version().epoch() || onDisk;
     }
 
     private static Set<Long> keysOf(Page page) {

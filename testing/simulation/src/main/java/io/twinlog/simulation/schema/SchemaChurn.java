@@ -35,7 +35,6 @@ public final class SchemaChurn {
     private final Dice dice;
     private final boolean recordsMayBeDropped;
     private final BooleanSupplier wereFull;
-    private final BooleanSupplier upgraded;
     private final boolean dawdles;
     private final boolean loadsInBulk;
     private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
@@ -50,13 +49,7 @@ public final class SchemaChurn {
      * @param wereFull whether the memory tables have been nearly full since it was last asked
      */
     public SchemaChurn(
-            World world,
-            Twinlog db,
-            Scheduler scheduler,
-            boolean recordsMayBeDropped,
-            BooleanSupplier wereFull,
-            BooleanSupplier upgraded) {
-        this.upgraded = upgraded;
+            World world, Twinlog db, Scheduler scheduler, boolean recordsMayBeDropped, BooleanSupplier wereFull) {
         this.world = world;
         this.db = db.withTimeout(TIMEOUT);
         this.scheduler = scheduler;
@@ -118,9 +111,7 @@ public final class SchemaChurn {
     }
 
     private Move anyChange() {
-        return model.exists() && isUpgraded() && dice.chance(0.4)
-                ? moves.addOrDropExtra(model)
-                : moves.changeSchema(model);
+        return model.exists() && dice.chance(0.4) ? moves.addOrDropExtra(model) : moves.changeSchema(model);
     }
 
     private Move anyMove() {
@@ -139,15 +130,10 @@ public final class SchemaChurn {
             case 3, 4 -> moves.delete();
             case 5 -> moves.deleteGroup();
             case 6 -> moves.audit(true);
-            case 7 -> isUpgraded() ? moves.count(dice.nextBoolean()) : moves.audit(true);
+            case 7 -> moves.count(dice.nextBoolean());
             case 8 -> moves.audit(false);
             default -> moves.interact(this::pause);
         };
-    }
-
-    /** Until then a newer kind of call would wait, and hold up the round. */
-    private boolean isUpgraded() {
-        return upgraded.getAsBoolean();
     }
 
     /** Now and then longer than a transaction may be idle. */
