@@ -97,7 +97,7 @@ final class Database implements AutoCloseable {
             byte[] seal = kind == StoreKind.LOG ? WriteAheadFile.sealOf(folder) : new byte[0];
             RocksDB rocks = writable
                     ? RocksDB.open(options.options(), folder.toString())
-                    : RocksDB.openReadOnly(options.options(), folder.toString());
+                    : RocksDB.openReadOnly(options.readOnly(), folder.toString());
             database = new Database(kind, options, mark, seal, rocks, writable);
             return database;
         } catch (RocksDBException e) {

@@ -128,6 +128,14 @@ final class RocksOptions implements AutoCloseable {
         return options;
     }
 
+    /**
+     * With no limit on open files, RocksDB may open a folder in its "compacted" mode, which reports every value in a blob
+     * file as absent (its issue 12503).
+     */
+    Options readOnly() {
+        return options.setMaxOpenFiles(OpenFileBudget.ofThisProcess().storeFiles());
+    }
+
     @Override
     public void close() {
         options.close();

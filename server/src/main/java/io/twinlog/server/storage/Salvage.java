@@ -15,14 +15,18 @@ import java.util.stream.Collectors;
  * furthest. A node that gave up its disk and found nobody to copy from has its only data in the files set aside.
  *
  * <p>Tables count if every block of them can be read, even if their last writes are lost. A damaged log counts up to the
- * first entry that is needed and cannot be read.
+ * first entry that is needed and cannot be read, or is missing although later ones follow.
  */
 final class Salvage implements AutoCloseable {
     /** @param whole whether it holds all that was synced, as far as opening and verifying it can tell */
     private record Candidate(Path path, Database database, boolean whole) {}
 
-    /** The tables hold the entries up to {@code applied}, and the log continues them to {@code reach}. */
-    private record Pair(Candidate tables, Candidate log, long applied, long reach, boolean logWhole) {}
+    /**
+     * The tables hold the entries up to {@code applied}, and the log continues them to {@code reach}.
+     *
+     * @param gap whether the log lacks the next entry, and has later ones
+     */
+    private record Pair(Candidate tables, Candidate log, long applied, long reach, boolean logWhole, boolean gap) {}
 
     private final long memoryBytes;
     private final StoreFolder tables;
@@ -47,6 +51,9 @@ final class Salvage implements AutoCloseable {
                 salvage.notes.addFirst(data + " holds no data to start from, and is unchanged.");
                 return new IOException(String.join(" ", salvage.notes));
             });
+            if (best.gap()) {
+                salvage.noteGap(best);
+            }
             salvage.checkNoLogIsPassedOver(best);
             bestLog = best.logWhole() ? best.log().path() : salvage.copyReadableLog(best);
         }
@@ -56,6 +63,11 @@ final class Salvage implements AutoCloseable {
         salvage.use(salvage.tables, best.tables().path());
         salvage.use(salvage.log, bestLog);
         return salvage.notes;
+    }
+
+    private void noteGap(Pair pair) {
+        notes.add(pair.log().path() + " lacks entry " + (pair.reach() + 1) + ", so its later entries cannot be used.");
+        unreadableLogs.add(pair.log().path());
     }
 
     /** The tables are flushed seldom, so a log that cannot be opened may hold most of the data. Only an operator gives it up. */
@@ -136,9 +148,13 @@ final class Salvage implements AutoCloseable {
             while (get(log.database(), RestoreMark.entryKey(reach + 1)).isPresent()) {
                 reach++;
             }
-            return new Pair(tables, log, applied, reach, log.whole());
+            boolean gap = !log.database()
+                    .scan(RestoreMark.entryKey(reach + 1), RestoreMark.entryKey(Long.MAX_VALUE), 1, 1, null)
+                    .rows()
+                    .isEmpty();
+            return new Pair(tables, log, applied, reach, log.whole() && !gap, gap);
         } catch (DamageException damage) {
-            return new Pair(tables, log, applied, reach, false);
+            return new Pair(tables, log, applied, reach, false, false);
         }
     }
 

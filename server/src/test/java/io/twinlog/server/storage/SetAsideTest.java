@@ -110,6 +110,57 @@ class SetAsideTest {
         assertHolds(5, 12);
     }
 
+    /** It guards a process that may open 16,384 files or more. */
+    @Test
+    void recoverKeepsLargeEntriesWhenTheWriteAheadFileIsEmpty() throws IOException {
+        fill("first", 5, 4);
+        replaceLog(5, 6, 7, 8, 9);
+        for (Path file : Folders.list(current(StoreKind.LOG))) {
+            if (file.toString().endsWith(".log")) {
+                Files.write(file, new byte[0]);
+            }
+        }
+
+        Restore.fromSurvivor(data);
+
+        assertHolds(5, 9);
+    }
+
+    @Test
+    void recoverReportsAGapInTheLogAndKeepsWhatFollowsIt() throws IOException {
+        fill("first", 5, 4);
+        replaceLog(5, 6, 7, 9);
+
+        assertThat(Restore.fromSurvivor(data)).anyMatch(note -> note.contains("lacks entry 8"));
+
+        assertHolds(5, 7);
+        try (Database kept = Database.openToRead(
+                new StoreFolder(data, StoreKind.LOG, 16 << 20).listSetAside().getFirst(), StoreKind.LOG, 16 << 20)) {
+            assertThat(kept.get(List.of(RestoreMark.entryKey(9)), 1000).getFirst())
+                    .isPresent();
+        }
+    }
+
+    @Test
+    void recoverRefusesToDropALogThatBeginsAfterTheTablesEnd() throws IOException {
+        fill("first", 5, 4);
+        replaceLog(8, 9);
+
+        assertThatThrownBy(() -> Restore.fromSurvivor(data))
+                .hasMessageContainingAll("lacks entry 6", "nothing was changed");
+    }
+
+    /** Leaves a log of one table file and one blob file. */
+    private void replaceLog(long... indexes) throws IOException {
+        Folders.delete(data.resolve(StoreKind.LOG.label()));
+        try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            for (long index : indexes) {
+                log.write(new WriteBatch().put(RestoreMark.entryKey(index), bytes("#".repeat(100))), true);
+            }
+        }
+        new DrivenStore(data, StoreKind.LOG).close();
+    }
+
     @Test
     void recoverUsesTheTablesAloneOnlyOnceAnUnreadableLogIsMovedAway(@TempDir Path elsewhere) throws IOException {
         fill("first", 5, 9);
