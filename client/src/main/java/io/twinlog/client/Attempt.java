@@ -8,6 +8,7 @@ import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Command.Ending;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.program.Step;
 import io.twinlog.protocol.wire.Wire;
@@ -305,7 +306,7 @@ final class Attempt {
     }
 
     private CompletableFuture<Result> nothingToSend() {
-        return answered(new Result(new Reply.Done(0, 0, 0, NO_RESULTS), client.catalog.newestNames()));
+        return answered(new Result(new Reply.Done(0, 0, 0, NO_RESULTS), client.catalog.namesOf(Schema.EMPTY)));
     }
 
     private CompletableFuture<Result> answered(Result result) {

@@ -42,6 +42,10 @@ public final class Row {
         return names.tableAsServed(tableId);
     }
 
+    boolean isNamedBy(Catalog.Names others) {
+        return names.equals(others);
+    }
+
     Row with(Catalog.Names others) {
         return new Row(tableId, others, stored);
     }

@@ -3,15 +3,19 @@ package io.twinlog.client;
 import io.twinlog.client.core.Catalog;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.wire.Texts;
+import java.util.AbstractCollection;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -43,12 +47,13 @@ final class RowMap {
     private final Table table;
     private final Map<Key, Row> rows;
 
-    /** The copy follows the table, so its columns do too. */
-    private final Catalog.Names names;
+    private final Catalog catalog;
+    private volatile Catalog.Names names;
 
     RowMap(Table table, Catalog catalog) {
         this.table = table;
-        names = catalog.newestNames();
+        this.catalog = catalog;
+        names = catalog.namesOf(catalog.newest());
         rows = table.keyColumns() == 1 ? new ConcurrentHashMap<>() : new ConcurrentSkipListMap<>();
     }
 
@@ -58,9 +63,38 @@ final class RowMap {
             throw TwinlogException.of(
                     ErrorCode.BAD_REQUEST,
                     "the key of table " + table.name() + " needs column "
-                            + names.table(table.id()).columnAt(key.size()).name());
+                            + newestNames()
+                                    .table(table.id())
+                                    .columnAt(key.size())
+                                    .name());
         }
-        return rows.get(new Key(encode(key)));
+        return get(new Key(encode(key)));
+    }
+
+    private @Nullable Row get(Key key) {
+        Row row = rows.get(key);
+        return row == null ? null : withNewestNames(key, row);
+    }
+
+    /** The copy follows the table's columns, but a row that has been given out never changes. */
+    private Row withNewestNames(Key key, Row row) {
+        Catalog.Names newest = newestNames();
+        if (row.isNamedBy(newest)) {
+            return row;
+        }
+        Row renamed = row.with(newest);
+        rows.replace(key, row, renamed);
+        return renamed;
+    }
+
+    private Catalog.Names newestNames() {
+        Catalog.Names known = names;
+        Schema newest = catalog.newest();
+        if (known.schema().revision() != newest.revision()) {
+            known = catalog.namesOf(newest);
+            names = known;
+        }
+        return known;
     }
 
     private byte[] encode(List<Value> leading) {
@@ -75,7 +109,7 @@ final class RowMap {
     }
 
     void put(Row row) {
-        rows.put(Key.of(row), row.with(names));
+        rows.put(Key.of(row), row.with(newestNames()));
     }
 
     void remove(Row row) {
@@ -85,13 +119,43 @@ final class RowMap {
     Collection<Row> withPrefix(List<Value> leading) {
         byte[] prefix = encode(leading);
         if (prefix.length == 0) {
-            return Collections.unmodifiableCollection(rows.values());
+            return new View(rows);
         }
         if (rows instanceof NavigableMap<Key, Row> ordered) {
-            return Collections.unmodifiableCollection(ordered.subMap(new Key(prefix), new Key(Keys.endOfPrefix(prefix)))
-                    .values());
+            return new View(ordered.subMap(new Key(prefix), new Key(Keys.endOfPrefix(prefix))));
         }
-        Row row = rows.get(new Key(prefix));
+        Row row = get(new Key(prefix));
         return row == null ? List.of() : List.of(row);
+    }
+
+    /** A live view, which cannot be changed. */
+    private final class View extends AbstractCollection<Row> {
+        private final Map<Key, Row> range;
+
+        View(Map<Key, Row> range) {
+            this.range = range;
+        }
+
+        @Override
+        public Spliterator<Row> spliterator() {
+            return range.entrySet().stream()
+                    .map(entry -> withNewestNames(entry.getKey(), entry.getValue()))
+                    .spliterator();
+        }
+
+        @Override
+        public Iterator<Row> iterator() {
+            return Spliterators.iterator(spliterator());
+        }
+
+        @Override
+        public int size() {
+            return range.size();
+        }
+
+        @Override
+        public boolean isEmpty() {
+            return range.isEmpty();
+        }
     }
 }

@@ -21,7 +21,6 @@ public final class Catalog {
 
     private final Map<Integer, Table> byId = new ConcurrentHashMap<>();
     private final Queue<Table> dropped = new ArrayDeque<>();
-    private final Names newestNames = namesOf(Schema.EMPTY);
     private final long mostDroppedColumns;
     private long droppedColumns;
     private volatile Schema newest = Schema.EMPTY;
@@ -67,11 +66,6 @@ public final class Catalog {
 
     public Schema newest() {
         return newest;
-    }
-
-    /** Names the columns of rows as the newest schema does at each moment. */
-    public Names newestNames() {
-        return newestNames;
     }
 
     /** Names the columns of rows that were made under this schema. */

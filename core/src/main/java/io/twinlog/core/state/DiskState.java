@@ -342,7 +342,7 @@ public final class DiskState implements DiskMachine {
             memoryTableDroppedAt = settledThrough;
         }
         long surelyThrough = version.position() < Version.END_OF_EPOCH ? version.position() : lastSettledOutcome();
-        formers.onChange(settledThrough, version, surelyThrough, PastTables.losingNames(before, changed), effects);
+        formers.onChange(settledThrough, version, surelyThrough, PastTables.superseded(before, changed), effects);
     }
 
     private long firstOutcome() {

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The definitions that tables had until a column was renamed or dropped, or an index or the table was dropped. Rows hold no names, so a change or an
+ * The definitions that tables had until a column was added, renamed or dropped, or an index or the table was dropped. Rows hold no names, so a change or an
  * answer from before then needs its definition to be read. The oldest are forgotten first. Only the loop may use it.
  */
 public final class PastTables {
@@ -41,7 +41,7 @@ public final class PastTables {
     }
 
     void onChange(long position, Schema before, Schema after) {
-        for (Table table : losingNames(before, after)) {
+        for (Table table : superseded(before, after)) {
             formers.add(new Former(table, position, after.withId(table.id()) == null));
             heapBytes += formers.getLast().heapBytes();
         }
@@ -54,18 +54,19 @@ public final class PastTables {
     }
 
     /** The tables whose definitions the later schema cannot stand in for. */
-    static List<Table> losingNames(Schema before, Schema after) {
+    static List<Table> superseded(Schema before, Schema after) {
         return before.tables().stream()
-                .filter(table -> !keepsNames(table, after.withId(table.id())))
+                .filter(table -> !standsIn(table, after.withId(table.id())))
                 .toList();
     }
 
-    private static boolean keepsNames(Table table, @Nullable Table later) {
+    private static boolean standsIn(Table table, @Nullable Table later) {
         if (later == null) {
             return false;
         }
         return table.equals(later)
-                || (IntStream.range(0, table.slotCount())
+                || (table.definition().columns().equals(later.definition().columns())
+                        && IntStream.range(0, table.slotCount())
                                 .allMatch(slot -> table.columnAt(slot).equals(later.columnAt(slot)))
                         && table.indexes().stream()
                                 .allMatch(index -> later.indexes().stream().anyMatch(kept -> kept.id() == index.id())));
@@ -92,7 +93,7 @@ public final class PastTables {
         return Math.floorMod(name.hashCode(), knownFromByName.length);
     }
 
-    /** The table with the names that it had at this position, or null if it has them still. It may have later additions. */
+    /** The table with the columns that it had at this position, or null if it has them still. It may have later indexes. */
     public @Nullable Table at(long position, int tableId) {
         return firstAfter(position, former -> former.table.id() == tableId);
     }

@@ -68,16 +68,13 @@ public final class SchemaChanges {
         };
     }
 
-    /** An add does not lock the table, since a transaction that is under way means the same after it. */
     private static Operation changeTable(String name, TableChange change) {
         return (workspace, _) -> {
             workspace.state.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "changing a table");
             Table table = workspace.schema().table(name);
             Table changed = change.applyTo(table);
-            if (!change.drops().isEmpty() || !change.renames().isEmpty()) {
+            if (!changed.equals(table)) {
                 replace(workspace, table, changed);
-            } else if (!changed.equals(table)) {
-                edit(workspace, null, changed);
             }
         };
     }

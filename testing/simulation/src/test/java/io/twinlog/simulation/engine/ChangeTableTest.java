@@ -40,11 +40,13 @@ import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Task;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeTableTest extends EngineScenario {
@@ -132,23 +134,52 @@ class ChangeTableTest extends EngineScenario {
         assertThat(get(DISK, "a").stored().columns()).doesNotContain(Value.of(5));
     }
 
-    @Test
-    void anAddNeitherWaitsForNorUndoesATransactionThatHoldsLocks() {
-        CompletableFuture<Boolean> changed = new CompletableFuture<>();
-        int[] attempts = {0};
+    @ParameterizedTest
+    @CsvSource({MEMORY + ",false", MEMORY + ",true", DISK + ",false", DISK + ",true"})
+    void aTransactionsReadsHaveAnAddedColumnIfItsVersionHas(String table, boolean locks) {
+        await(increment(db, "a", table));
+        CompletableFuture<Boolean> goOn = new CompletableFuture<>();
         var transaction = db.transactAsync(tx -> {
-            attempts[0]++;
-            tx.takeLocks();
-            tx.put(DISK, row("a", 1));
-            return tx.getAsync(DISK, id("a")).thenCompose(_ -> changed);
+            if (locks) {
+                tx.takeLocks();
+            }
+            tx.put(table, row("b", 1));
+            return tx.getAsync(table, id("a")).thenCombine(goOn, (row, _) -> row.orElseThrow());
         });
         assertWaits(transaction);
-        await(change(DISK, ADD_TIER));
-        changed.complete(true);
-        await(transaction);
+        var added = change(table, ADD_TIER);
+        cluster.runFor(100 * MILLISECOND);
+        goOn.complete(true);
 
-        assertThat(attempts[0]).isOne();
-        assertThat(get(DISK, "a").getLong("tier")).isEqualTo(7);
+        boolean cameLater = await(transaction).version().compareTo(await(added)) > 0;
+        assertThat(await(transaction).value().toString().contains("tier")).isEqualTo(cameLater);
+        assertThat(get(table, "b").getLong("tier")).isEqualTo(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostAnswerLacksAColumnThatWasAddedAfterIt(boolean resets) {
+        await(increment(db, "a", DISK));
+        Row row = lostAnswer(DISK, () -> {
+            await(cluster.connect().tables().changeAsync(DISK, ADD_TIER));
+            if (resets) {
+                reset();
+            }
+        });
+        assertThat(row.toString()).contains("count").doesNotContain("tier");
+    }
+
+    @Test
+    void aRowKeepsTheColumnsThatItHadWhenAMirrorGaveItOut() {
+        putOneAndAHundredCents();
+        Mirror mirror = await(db.mirrorAsync(MEMORY, List.of()));
+        Collection<Row> view = mirror.rows();
+        List<Row> given = List.of(mirror.get("a").orElseThrow(), view.iterator().next());
+
+        giveCentsTheNameOfCount(db);
+
+        assertThat(given).allMatch(row -> row.getLong("count") == 1 && row.getLong("cents") == 100);
+        assertThat(view.stream().map(row -> row.getLong("count"))).containsExactly(100L);
     }
 
     @ParameterizedTest
@@ -263,7 +294,6 @@ class ChangeTableTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "s9-a-column-is-added-during-a-call", failsWith = "the repeated row")
     void aKeyedRepeatHasAColumnThatWasAddedJustBeforeItsCommit() {
         await(increment(db, "a", DISK));
         Steps steps = new Steps();
