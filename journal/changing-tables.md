@@ -11,6 +11,7 @@ Completing a short row costs one null check in a step on a table that has never 
 
 An add locks the catalog and nothing else, since a transaction under way means the same after it. At first a drop and a rename locked no more, because whatever is written
 is still a valid row. Two of thirty seeds showed the flaw: a disk transaction that used a column got a later version than that column's drop. They now lock the table.
+Since 0.6.0 [so does an add](bugs/s9-a-column-is-added-during-a-call.md).
 
 ## What a client of 0.3.0 sees
 

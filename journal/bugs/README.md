@@ -13,7 +13,6 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A machine that is rolled back with its memory loses commits](h10-machine-rolled-back-with-its-memory.md) | Open |
 | [With a thousand clients in one process, calls end late](j8-a-thousand-clients-end-calls-late.md) | Open |
 | [A committed HTTP write is told "unknown" when its answer has no room](k11-http-answer-without-room.md) | Open |
-| [An answer can differ from its version by a column that is added meanwhile](s9-a-column-is-added-during-a-call.md) | Open |
 | [A late answer's names are not known if no node gives them](s9-late-names-that-no-node-gives.md) | Open |
 | [Below feature level 4, a wall clock that comes back ahead expires disk rows](t1-folders-of-0-4-have-no-time.md) | Open |
 | [A client that left a long backlog on a slow link passes for live, and loses part of it](a-backlog-on-a-slow-link-is-cut-short.md) | Open |
@@ -336,3 +335,5 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A large batch of changes made a node refuse its status](unread-changes-hide-the-status.md) | Fixed |
 | [The users of a dropped table kept their roles](users-of-a-dropped-table-keep-their-roles.md) | Fixed |
 | [Transactions that waited to begin had no limit](waiting-transactions-have-no-limit.md) | Fixed |
+| [An answer differed from its version by a column that was added meanwhile](s9-a-column-is-added-during-a-call.md) | Fixed |
+| [A mirror's row threw `no_such_column` during a rename](a-mirrors-row-changes-its-names.md) | Fixed |

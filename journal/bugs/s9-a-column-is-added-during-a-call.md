@@ -1,8 +1,11 @@
-# An answer can differ from its version by a column that is added meanwhile (open)
+# An answer differed from its version by a column that was added meanwhile
 
 - **Found by** an independent test of the core.
-- **How it shows.** A disk transaction runs while an addition is being flushed, and commits after it. A keyed request's first answer then has the column, with its default, and its repeat lacks it. A late answer can have a column that was added after its version. No value is wrong.
-  An interactive transaction's earlier reads lack the column too, as the manual says of any row that has been read.
-- **Cause.** An addition locks no table. A keyed request keeps its tables as they were when it ran, and the nodes keep no former definition for an addition.
-- **Why it stays.** No fix was tried. Locking the table would break the promise that an addition blocks no transaction. Keeping a definition for each addition would change what a level 4 entry writes to the table store.
-- **Test.** `ChangeTableTest.aKeyedRepeatHasAColumnThatWasAddedJustBeforeItsCommit`, which is expected to fail.
+- **How it showed.** A disk transaction ran while an addition was being flushed, and committed after it. A keyed request's first answer then had the column, with its default, and its repeat lacked it.
+  A late answer had a column that was added after its version. The reads of an interactive transaction with locks lacked one that was added before it. No value was wrong.
+- **Cause.** An addition locked no table, and the nodes kept no former definition for it.
+- **Fix.** An addition is no special case any more. It locks the table as a drop does, and `PastTables` and `FormerTables` keep the definition before it.
+  This needs no feature level: the stored record has its old form, and no checksum covers it. A node of 0.5.0 merely knows less.
+- **Cost.** Writes to the table wait for the addition's one flush, and the addition waits for transactions that hold locks on it. A watch's changes from before an addition lack the column.
+- **Tests.** In `ChangeTableTest`: `aKeyedRepeatHasAColumnThatWasAddedJustBeforeItsCommit`, `aLostAnswerLacksAColumnThatWasAddedAfterIt` and `aTransactionsReadsHaveAnAddedColumnIfItsVersionHas`.
+  The last replaces a test of the old promise that an addition waits for nobody.

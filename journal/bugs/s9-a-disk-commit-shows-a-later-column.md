@@ -6,4 +6,4 @@
 - **Fix.** The open entry is proposed before a change of the schema is published, if answers wait for it (`Sequencer.proposeIfAnswering`).
 - **Test.** `ChangeTableTest.aDiskCommitsAnswerLacksAColumnThatWasAddedJustAfterIt`.
 - **Cost.** At most one more entry for each change of the schema.
-- **Left open.** [Other answers beside an addition](s9-a-column-is-added-during-a-call.md).
+- **See also.** [Other answers beside an addition](s9-a-column-is-added-during-a-call.md).
