@@ -49,13 +49,14 @@ final class SeatsCommand {
             List<String> gone =
                     leaving.stream().filter(name -> !seats.containsKey(name)).toList();
             leaving.forEach(seats::remove);
+            List<String> staying = List.copyOf(seats.keySet());
             for (Seat seat : joiners) {
                 if (!seats.computeIfAbsent(seat.name(), _ -> seat).equals(seat)) {
                     throw ErrorCode.BAD_REQUEST.failure(
                             "the seat " + seat.name() + " exists at another address; 'seats replace' moves it");
                 }
             }
-            return await(operator.editSeats(status, gone, seats.values()));
+            return await(operator.editSeats(status, gone, seats.values(), staying));
         }
 
         private static NodeStatus settledStatus(Operator operator) {

@@ -124,10 +124,14 @@ public final class AdminActions implements AdminHandler {
             case DECLARE_LOST -> node.cluster().declareLost(seats(command).list(this::knownSeat), ordered);
             case CHANGE_SEATS -> node.cluster().changeSeats(readSeats(seats(command)), ordered);
             case EDIT_SEATS -> {
-                Input edit = Json.parse(command.argument()).allowOnly(List.of("from", "gone", "seats"));
+                Input edit = Json.parse(command.argument()).allowOnly(List.of("from", "gone", "seats", "staying"));
                 var _ = edit.field("gone").list(this::formerSeat);
                 node.cluster()
-                        .changeSeats(edit.field("from").list(Input::text), readSeats(edit.field("seats")), ordered);
+                        .changeSeats(
+                                edit.field("from").list(Input::text),
+                                readSeats(edit.field("seats")),
+                                edit.optional("staying", names -> names.list(Input::text), List.of()),
+                                ordered);
             }
             default -> throw ErrorCode.BAD_REQUEST.failure("there is no action " + Failure.quote(command.action()));
         }

@@ -15,6 +15,7 @@ import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -86,8 +87,10 @@ public final class Operator {
      * Changes the seats only if they are still those of the status. A node of 0.4 cannot check that.
      *
      * @param gone seats that were to leave and are not there. Each must have left earlier, as when an order is repeated
+     * @param staying the seats that the operator did not name
      */
-    public CompletableFuture<Ordered> editSeats(NodeStatus seen, List<String> gone, Collection<Seat> seats) {
+    public CompletableFuture<Ordered> editSeats(
+            NodeStatus seen, List<String> gone, Collection<Seat> seats, List<String> staying) {
         if (seen.features().level() < FeatureLevel.RELEASE_0_5) {
             if (!gone.isEmpty()) {
                 throw ErrorCode.BAD_REQUEST.failure("there is no seat " + Failure.quote(gone.getFirst()));
@@ -95,7 +98,11 @@ public final class Operator {
             return changeSeats(Json.text(Records.json(Map.of("seats", seats))));
         }
         List<String> from = seen.seats().stream().map(SeatStatus::name).toList();
-        String json = Json.text(Records.json(Map.of("from", from, "gone", gone, "seats", seats)));
+        Map<String, Object> edit = new HashMap<>(Map.of("from", from, "gone", gone, "seats", seats));
+        if (seen.features().level() >= FeatureLevel.RELEASE_0_6) {
+            edit.put("staying", staying);
+        }
+        String json = Json.text(Records.json(edit));
         NodeStatus.LockManager manager = seen.lockManager();
         Twinlog asked = gone.isEmpty() || manager == null ? client : client.onNode(manager.address());
         return ask(asked.withTimeout(ORDER_TIMEOUT), AdminActions.EDIT_SEATS, json, Ordered.class);

@@ -48,6 +48,52 @@ class OldMachinesTest {
         cluster.awaitReady(cluster.nodes());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void formerSeatsDoNotPrevailHoweverOftenTheirRosterHasChanged(boolean bySeats) {
+        start(1, 2);
+        SimulatedNode former = cluster.nodes().getFirst();
+        SimulatedNode visitor = cluster.nodes().getLast();
+        changeSeats(former, List.of(former));
+        List<SimulatedNode> old = List.of(former, visitor);
+        list(former, List.of(former));
+        List<Runnable> snapshots = old.stream().map(OldCopies::take).toList();
+        visitor.cutPower();
+        List<SimulatedNode> intact = List.of(cluster.addJoiner(List.of(former)), cluster.addJoiner(List.of(former)));
+        intact.forEach(SimulatedNode::start);
+        changeSeats(former, cluster.nodesExcept(List.of(visitor)));
+        cluster.await(increment(cluster.connect(), "a", DISK));
+        former.cutPower();
+        cluster.isolate(old);
+        snapshots.forEach(Runnable::run);
+        OldCopies.startRestored(former);
+        cluster.awaitReady(List.of(former));
+        visitor.disks().forEach(Disk::wipe);
+        visitor.start();
+        for (int change = 0; change < 40; change++) {
+            if (bySeats) {
+                changeSeats(former, change % 2 == 0 ? old : List.of(former));
+            } else {
+                former.kill();
+                former.start();
+                cluster.awaitReady(List.of(former));
+            }
+        }
+
+        cluster.heal();
+        ForksTest.runAndRestartThoseThatExit(cluster, old);
+
+        assertThat(intact)
+                .as("the intact majority")
+                .allMatch(node -> node.ready() && node.node().cluster().status().epoch() == 1)
+                .allMatch(node -> node.logDisk().kept().isEmpty());
+    }
+
+    private void changeSeats(SimulatedNode asked, List<SimulatedNode> seats) {
+        assertThat(cluster.await(cluster.changeSeats(asked, seats)).done()).isTrue();
+        cluster.awaitReady(seats);
+    }
+
     /** {@code -Dformer.seeds=N} runs more. */
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("former.seeds", 10));

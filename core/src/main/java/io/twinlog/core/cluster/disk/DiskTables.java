@@ -48,7 +48,7 @@ public final class DiskTables {
      *
      * @param eraEnds the last entry before each era
      * @param marks of its {@link Lineage}, from feature level 4
-     * @param seating of its lineage too
+     * @param seating of its lineage too, as {@code seatings} are
      */
     public record Header(
             long clusterId,
@@ -56,9 +56,14 @@ public final class DiskTables {
             Roster roster,
             List<Position> eraEnds,
             List<Mark> marks,
-            Mark seating) {
+            Mark seating,
+            List<Mark> seatings) {
+        Header(long clusterId, Configuration voters, Roster roster, List<Position> ends, List<Mark> marks, Mark last) {
+            this(clusterId, voters, roster, ends, marks, last, marks);
+        }
+
         Header with(Configuration voters, Roster next) {
-            return new Header(clusterId, voters, next, eraEnds, marks, seating);
+            return new Header(clusterId, voters, next, eraEnds, marks, seating, seatings);
         }
 
         /** Its lineage, for tables that have applied this entry. */
@@ -67,7 +72,8 @@ public final class DiskTables {
                     Era.of(applied.term()),
                     marks.isEmpty() ? List.of(new Mark(applied.index(), 0)) : marks,
                     applied.index(),
-                    seating);
+                    seating,
+                    seatings);
         }
 
         byte[] encode() {
@@ -77,6 +83,7 @@ public final class DiskTables {
             if (!eraEnds.isEmpty() || !marks.isEmpty()) {
                 out.writeList(eraEnds, RaftCodec::write).writeList(marks, Mark::write);
                 seating.write(out);
+                out.writeList(seatings, Mark::write);
             }
             return out.toByteArray();
         }
@@ -88,7 +95,8 @@ public final class DiskTables {
                     Roster.read(in),
                     in.hasRemaining() ? in.readList(RaftCodec::readPosition) : List.of(),
                     in.hasRemaining() ? in.readList(Mark::read) : List.of(),
-                    in.hasRemaining() ? Mark.read(in) : Mark.NONE);
+                    in.hasRemaining() ? Mark.read(in) : Mark.NONE,
+                    in.hasRemaining() ? in.readList(Mark::read) : List.of());
         }
     }
 
@@ -171,7 +179,8 @@ public final class DiskTables {
         for (long index = known.through() + 1; index <= log.commitIndex(); index++) {
             found = marked(found, log.entry(index));
         }
-        return new Lineage(Era.of(log.last().term()), found.marks(), log.commitIndex(), found.seating());
+        return new Lineage(
+                Era.of(log.last().term()), found.marks(), log.commitIndex(), found.seating(), found.seatings());
     }
 
     private static Lineage marked(Lineage before, Entry entry) {
@@ -180,8 +189,7 @@ public final class DiskTables {
             return before;
         }
         Mark mark = new Mark(entry.index(), Arrays.hashCode(payload));
-        Mark seating = readAmendment(payload).changing() ? mark : before.seating();
-        return new Lineage(before.era(), Lineage.followedBy(before.marks(), mark), entry.index(), seating);
+        return before.followedBy(mark, readAmendment(payload).changing());
     }
 
     private static boolean isAmendment(byte[] payload) {
@@ -233,7 +241,8 @@ public final class DiskTables {
                     header.roster(),
                     ends,
                     lineage.marks(),
-                    lineage.seating());
+                    lineage.seating(),
+                    lineage.seatings());
             applied = new LogMark(entry.position(), applied.bytes() + entry.sizeInBytes());
             try {
                 apply(entry, effects);

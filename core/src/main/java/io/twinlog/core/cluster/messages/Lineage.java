@@ -14,9 +14,10 @@ import java.util.stream.Stream;
  * @param marks every amendment after the first mark, which only says where the list begins. Empty if nothing is known
  * @param through the last entry that the list covers
  * @param seating the last amendment of a roster whose seats were changing, however long ago
+ * @param seatings like {@code marks}, but it never drops one, and gains only those that were the {@code seating}
  */
-public record Lineage(long era, List<Mark> marks, long through, Mark seating) {
-    public static final Lineage UNKNOWN = new Lineage(0, List.of(), 0, Mark.NONE);
+public record Lineage(long era, List<Mark> marks, long through, Mark seating, List<Mark> seatings) {
+    public static final Lineage UNKNOWN = new Lineage(0, List.of(), 0, Mark.NONE, List.of());
 
     private static final int MOST_MARKS = 32;
 
@@ -32,9 +33,20 @@ public record Lineage(long era, List<Mark> marks, long through, Mark seating) {
         }
     }
 
-    public static List<Mark> followedBy(List<Mark> marks, Mark next) {
-        return Stream.concat(marks.stream().skip(marks.size() / MOST_MARKS), Stream.of(next))
-                .toList();
+    /** Release 0.5 kept no seatings, but its marks include the latest. */
+    public Lineage {
+        seatings = seatings.isEmpty() ? marks : seatings;
+    }
+
+    public Lineage followedBy(Mark next, boolean changesSeats) {
+        List<Mark> latest = append(marks.subList(marks.size() / MOST_MARKS, marks.size()), next);
+        return changesSeats
+                ? new Lineage(era, latest, next.index(), next, append(seatings, next))
+                : new Lineage(era, latest, next.index(), seating, seatings);
+    }
+
+    private static List<Mark> append(List<Mark> marks, Mark next) {
+        return Stream.concat(marks.stream(), Stream.of(next)).toList();
     }
 
     public boolean isKnown() {
@@ -63,7 +75,9 @@ public record Lineage(long era, List<Mark> marks, long through, Mark seating) {
 
     /** Whether the other history, as far as it is committed, lacks this one's latest change of seats. */
     public boolean changedSeatsWithout(Lineage other) {
-        return other.isKnown() && seating.index() > other.marks.getFirst().index() && !other.marks.contains(seating);
+        return other.isKnown()
+                && seating.index() > other.seatings.getFirst().index()
+                && !other.seatings.contains(seating);
     }
 
     /** This history's marks among the entries that both lists cover. */
@@ -83,6 +97,7 @@ public record Lineage(long era, List<Mark> marks, long through, Mark seating) {
         if (isKnown()) {
             out.writeVarLong(era).writeList(marks, Mark::write).writeVarLong(through);
             seating.write(out);
+            out.writeList(seatings, Mark::write);
         }
     }
 
@@ -94,6 +109,7 @@ public record Lineage(long era, List<Mark> marks, long through, Mark seating) {
                 in.readVarLong(),
                 in.readList(Mark::read),
                 in.readVarLong(),
-                in.hasRemaining() ? Mark.read(in) : Mark.NONE);
+                in.hasRemaining() ? Mark.read(in) : Mark.NONE,
+                in.hasRemaining() ? in.readList(Mark::read) : List.of());
     }
 }

@@ -25,6 +25,7 @@ import io.twinlog.core.cluster.messages.PeerMessage.WarmUp;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -123,16 +124,24 @@ public final class PeerCodec {
                         .writeVarLong(m.term());
                 parts.writeOptionalBytes(m.content());
             }
-            case DeclareLost m ->
+            case DeclareLost m -> {
                 out.writeByte(DECLARE_LOST)
                         .writeLong(m.id())
                         .writeVarLong(m.epoch())
                         .writeList(m.seats(), PeerCodec::writeString);
-            case ChangeSeats m ->
+                if (m.epochAbove() != 0) {
+                    out.writeVarLong(m.epochAbove());
+                }
+            }
+            case ChangeSeats m -> {
                 out.writeByte(CHANGE_SEATS)
                         .writeLong(m.id())
                         .writeList(m.from(), PeerCodec::writeString)
                         .writeList(m.seats(), Seat::write);
+                if (!m.staying().isEmpty()) {
+                    out.writeList(m.staying(), PeerCodec::writeString);
+                }
+            }
             case OrderReply m -> {
                 out.writeByte(ORDER_REPLY).writeLong(m.id()).writeBoolean(m.finished());
                 out.writeBoolean(m.result().done()).writeString(m.result().message());
@@ -222,10 +231,18 @@ public final class PeerCodec {
             case CHECKPOINT_PULL -> new CheckpointPull(in.readLong(), in.readVarLong(), in.readVarInt());
             case CHECKPOINT_PART ->
                 new CheckpointPart(in.readLong(), in.readVarInt(), in.readVarLong(), in.readOptionalBytes());
-            case DECLARE_LOST -> new DeclareLost(in.readLong(), in.readVarLong(), in.readList(ByteSource::readString));
+            case DECLARE_LOST ->
+                new DeclareLost(
+                        in.readLong(),
+                        in.readVarLong(),
+                        in.readList(ByteSource::readString),
+                        in.hasRemaining() ? in.readVarLong() : 0);
             case CHANGE_SEATS ->
                 new ChangeSeats(
-                        in.readLong(), in.readList(ByteSource::readString), Seat.checkedList(in.readList(Seat::read)));
+                        in.readLong(),
+                        in.readList(ByteSource::readString),
+                        Seat.checkedList(in.readList(Seat::read)),
+                        in.hasRemaining() ? in.readList(ByteSource::readString) : List.of());
             case ORDER_REPLY ->
                 new OrderReply(in.readLong(), in.readBoolean(), new OrderResult(in.readBoolean(), in.readString()));
             case LARGE_PROBE -> new LargeProbe(in.readLong(), in.readBoolean(), in.readBytes());

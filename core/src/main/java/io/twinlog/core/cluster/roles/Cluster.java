@@ -240,11 +240,14 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     /** Makes these the cluster's seats. New ones must be running. A known name with a new address moves that seat. */
     public void changeSeats(List<Seat> seats, Consumer<OrderResult> done) {
-        changeSeats(Seat.names(context.roster().seats()), seats, done);
+        changeSeats(Seat.names(context.roster().seats()), seats, List.of(), done);
     }
 
-    /** @param from the seats that the list was worked out from. The order fails if another has changed them since */
-    public void changeSeats(List<String> from, List<Seat> seats, Consumer<OrderResult> done) {
+    /**
+     * @param from the seats that the list was worked out from. The order fails if another has changed them since
+     * @param staying those that keep their addresses, whatever the list says
+     */
+    public void changeSeats(List<String> from, List<Seat> seats, List<String> staying, Consumer<OrderResult> done) {
         List<Seat> checked;
         try {
             checked = Seat.checkedList(seats);
@@ -252,7 +255,10 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
             done.accept(new OrderResult(false, String.valueOf(invalid.getMessage())));
             return;
         }
-        order(new ChangeSeats(context.newId(), from.stream().sorted().toList(), checked), CHANGE_SEATS_LIMIT, done);
+        order(
+                new ChangeSeats(context.newId(), from.stream().sorted().toList(), checked, staying),
+                CHANGE_SEATS_LIMIT,
+                done);
     }
 
     @Override

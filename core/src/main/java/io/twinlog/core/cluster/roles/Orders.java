@@ -114,7 +114,7 @@ final class Orders {
                     if (next.endsDiskWait && next.order instanceof DeclareLost lost) {
                         // When the order was given, this node may have known only an epoch from long before.
                         next.order = new DeclareLost(
-                                lost.id(), context.roster().epoch().number(), lost.seats());
+                                lost.id(), context.roster().epoch().number(), lost.seats(), lost.epochAbove());
                     } else if (next.order instanceof DeclareLost lost && lost.epoch() == 0) {
                         // The leader would take any epoch for the reset that the order asks for.
                         next.obstacle = "this node knew of no running cluster when it got the order";

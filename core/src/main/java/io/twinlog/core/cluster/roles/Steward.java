@@ -193,40 +193,36 @@ final class Steward {
 
     /** Gives a seat its new address, if the order has one for it. Two live nodes must never share a seat. */
     private @Nullable OrderReply move(ChangeSeats order, Seat seat, DiskMember disk) {
-        if (context.addressOf(seat.name()).equals(seat.address())) {
-            return order.from().equals(Seat.names(order.seats())) && hasMovedUnrecorded(seat)
-                    ? proposeMove(order, seat, disk)
-                    : null;
+        if (order.staying().contains(seat.name())) {
+            return null;
         }
         String answeringAs =
                 seat.name().equals(context.name()) ? context.settings.self().address() : null;
         if (answeringAs == null && peers.get(seat.name()).inTouch()) {
             answeringAs = ownAddress(peers.get(seat.name()));
         }
-        if (answeringAs == null) {
-            return proposeMove(order, seat, disk);
+        boolean inUse = context.addressOf(seat.name()).equals(seat.address());
+        if (answeringAs != null && !answeringAs.equals(seat.address())) {
+            // A seat may have another address from here than it has for itself.
+            return inUse
+                    ? null
+                    : finished(
+                            order,
+                            false,
+                            seat.name() + " still runs at " + answeringAs + ": stop it first, or use a new name");
         }
-        return answeringAs.equals(seat.address())
-                ? null
-                : finished(
-                        order,
-                        false,
-                        seat.name() + " still runs at " + answeringAs + ": stop it first, or use a new name");
+        // This node may have the new address from its settings alone, which tell the others nothing.
+        boolean unrecorded = order.from().equals(Seat.names(order.seats())) && isElsewhereInRoster(seat);
+        return unrecorded || (answeringAs == null && !inUse) ? proposeMove(order, seat, disk) : null;
     }
 
-    /** This node may have the new address from its settings alone, which tell the others nothing. */
-    private boolean hasMovedUnrecorded(Seat seat) {
+    private boolean isElsewhereInRoster(Seat seat) {
         Roster roster = context.roster();
-        boolean recorded = Stream.concat(roster.moved().stream(), roster.seats().stream())
+        return Stream.concat(roster.moved().stream(), roster.seats().stream())
                 .filter(known -> known.name().equals(seat.name()))
                 .findFirst()
-                .map(seat::equals)
-                .orElse(true);
-        if (recorded || seat.name().equals(context.name())) {
-            return !recorded && seat.equals(context.settings.self());
-        }
-        Peer peer = peers.get(seat.name());
-        return peer.inTouch() && ownAddress(peer).equals(seat.address());
+                .filter(known -> !known.equals(seat))
+                .isPresent();
     }
 
     private OrderReply proposeMove(Order order, Seat seat, DiskMember disk) {

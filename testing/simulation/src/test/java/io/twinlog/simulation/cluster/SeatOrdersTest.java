@@ -3,7 +3,6 @@ package io.twinlog.simulation.cluster;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.Seat;
@@ -34,7 +33,8 @@ class SeatOrdersTest {
         all.addNode();
         assertThat(all.changeSeats(first, all.nodes).done()).isTrue();
         List<Seat> wanted = List.of(first.seat(), all.addNode().seat());
-        OrderResult result = all.order(done -> first.cluster.changeSeats(List.of("n1"), wanted, done), first);
+        OrderResult result =
+                all.order(done -> first.cluster.changeSeats(List.of("n1"), wanted, List.of(), done), first);
         assertThat(result.done()).isFalse();
         assertThat(Seat.names(first.cluster.seats())).containsExactly("n1", "n2");
     }
@@ -106,15 +106,29 @@ class SeatOrdersTest {
     }
 
     @Test
-    @KnownBug(journal = "seat-move-is-not-recorded", failsWith = "a follower's seats after the move")
     void soItIsIfTheNewNodeStartsAfterTheOrder() {
         moveASeatThatTheLeaderListsAlready(false);
     }
 
-    private static void moveASeatThatTheLeaderListsAlready(boolean startedFirst) {
+    @Test
+    void theLeadersOwnAddressForASilentSeatIsNoMoveUnlessTheOrderSaysSo() {
         ToyCluster all = ToyCluster.running(1, 5);
         ToyNode first = all.nodes.getFirst();
-        ToyNode second = all.nodes.get(1);
+        List<Seat> before = first.cluster.seats();
+        var _ = listTheLastSeatElsewhereOnTheLeader(all);
+        List<String> names = Seat.names(before);
+
+        OrderResult result =
+                all.order(done -> first.cluster.changeSeats(names, first.cluster.seats(), names, done), first);
+
+        assertThat(result.done()).isTrue();
+        all.world.runFor(2 * SECOND);
+        assertThat(all.nodes.get(1).cluster.seats()).isEqualTo(before);
+    }
+
+    /** Returns the node at the new address, not yet started. */
+    private static ToyNode listTheLastSeatElsewhereOnTheLeader(ToyCluster all) {
+        ToyNode first = all.nodes.getFirst();
         all.nodes.removeLast().cutPower();
         ToyNode moved = new ToyNode(all, "elsewhere");
         List<Seat> seats = new ArrayList<>(ToyCluster.seats(all.nodes));
@@ -128,6 +142,15 @@ class SeatOrdersTest {
         }
         assertThat(all.leader()).isSameAs(first);
         moved.settings = ClusterSettings.defaults("n5", seats);
+        return moved;
+    }
+
+    private static void moveASeatThatTheLeaderListsAlready(boolean startedFirst) {
+        ToyCluster all = ToyCluster.running(1, 5);
+        ToyNode first = all.nodes.getFirst();
+        ToyNode second = all.nodes.get(1);
+        ToyNode moved = listTheLastSeatElsewhereOnTheLeader(all);
+        List<Seat> seats = moved.settings.seats();
         if (startedFirst) {
             moved.start();
             all.world.runFor(5 * SECOND);
