@@ -11,7 +11,6 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.program.Step;
-import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -85,11 +84,7 @@ final class Attempt {
         this.age = age;
         this.mode = mode;
         this.next = mode;
-        this.wantsLocks = mode == Mode.LOCKED || (client.catalog.protocolVersion() != 0 && !clusterChecks());
-    }
-
-    private boolean clusterChecks() {
-        return client.catalog.protocolVersion() >= Wire.CHECKS_VERSION;
+        this.wantsLocks = mode == Mode.LOCKED;
     }
 
     /** The next run of the function, if this attempt has failed. */
@@ -138,7 +133,7 @@ final class Attempt {
 
     /** @param readFollows whether the function would learn of the writes' errors before its end */
     CompletableFuture<Result> write(Piece writes, boolean readFollows) {
-        if (!isFree(writes) || !clusterChecks() || (readFollows && !canWait(writes.steps()))) {
+        if (!isFree(writes) || (readFollows && !canWait(writes.steps()))) {
             return underLocks(Ending.CONTINUE, writes);
         }
         note(writes, NO_RESULTS);
@@ -356,8 +351,6 @@ final class Attempt {
     private CompletableFuture<Result> afterChecks(Piece piece, Function<Piece, CompletableFuture<Result>> sender) {
         if (unchecked.isEmpty()) {
             return sender.apply(piece);
-        } else if (!clusterChecks()) {
-            return runAgain(Mode.LOCKED, 0, "the cluster is not yet upgraded");
         }
         List<Pieces.Seen> sent = unchecked;
         unchecked = new ArrayList<>(0);

@@ -8,7 +8,6 @@ import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
-import io.twinlog.protocol.wire.Wire;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -101,12 +100,10 @@ public final class KeyedCall {
                     .exceptionallyCompose(thrown -> maySpill(thrown) ? spill(thrown) : explain(thrown));
         }
 
-        /** Nodes of release 0.4 would take a spilled record for another request's. */
         private boolean maySpill(Throwable thrown) {
             return is(thrown, ErrorCode.MEMORY_FULL)
                     && isFirst
                     && table.equals(RequestRecord.IN_MEMORY)
-                    && calls.client().catalog.protocolVersion() >= Wire.PAST_TABLES_VERSION
                     && KeyedRequests.onlyDeletes(program.program());
         }
 

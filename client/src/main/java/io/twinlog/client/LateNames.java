@@ -6,7 +6,6 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StepResult;
-import io.twinlog.protocol.wire.Wire;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -39,7 +38,7 @@ final class LateNames {
     static void ask(Calls calls, long deadline, Command.ReadPastTables read, Consumer<Optional<Schema>> then) {
         long now = calls.timing().now();
         long time = deadline - now;
-        if (time <= 0 || calls.client().catalog.protocolVersion() < Wire.PAST_TABLES_VERSION) {
+        if (time <= 0) {
             then.accept(Optional.empty());
             return;
         }

@@ -16,7 +16,6 @@ import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
-import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -91,11 +90,6 @@ final class SchemaGuard {
 
     private CompletableFuture<Result> runUnder(Schema schema, Calls calls, Arguments arguments, Call.Terms terms) {
         test.accept(schema);
-        if (calls.client().catalog.protocolVersion() < Wire.CHECKS_VERSION) {
-            // Such a cluster knows no checks, and cannot change a table's columns either.
-            Command plain = new Command.Run(statement.inline(), arguments.encode());
-            return calls.call(plain, statement, statement.mayWrite(), terms);
-        }
         Table table = schema.table(tableName);
         ByteSink seen = new ByteSink();
         Results.writeRows(seen, 0, table.id(), List.of(), false);

@@ -180,10 +180,7 @@ public final class Tables {
         ByteSource answer = new ByteSource(
                 calls.await(() -> calls.call(new Command.ReadSchema())).encoded());
         Schema.read(answer);
-        if (!answer.hasRemaining()) {
-            // A lock manager of release 0.4 keeps it in the table's definition.
-            return System.currentTimeMillis() + table.clockLeadMillis();
-        } else if (!answer.readBoolean()) {
+        if (!answer.readBoolean()) {
             throw TwinlogException.of(
                     ErrorCode.UNAVAILABLE, "the seats' clocks are still being compared after a reset");
         }

@@ -4,7 +4,6 @@ import static io.twinlog.client.ScriptedCluster.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.bugs.KnownBug;
-import io.twinlog.protocol.wire.Wire;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,7 +20,6 @@ class CrowdTest extends ScriptedTest {
 
     @BeforeEach
     void connect() {
-        cluster.version = Wire.CHECKS_VERSION;
         db = cluster.connect().withTimeout(Duration.ofSeconds(10));
         var first = db.transactAsync(tx -> read(tx, 1));
         cluster.nextCall().done(1);

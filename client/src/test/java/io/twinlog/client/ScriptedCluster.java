@@ -8,6 +8,7 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -63,7 +64,7 @@ final class ScriptedCluster implements Driver {
     Schema schema = Schema.EMPTY;
     String token = "";
     long epoch = 1;
-    int version = 2;
+    int version = Wire.LOWEST_VERSION;
     /** What the nodes' steady clocks show, less the client's. */
     long nodeClockAhead = 77_000 * MS;
     /** It grows while the client's machine is suspended. */
@@ -147,6 +148,7 @@ final class ScriptedCluster implements Driver {
         final String address;
         final Listener listener;
         private long sentAtNanos = Long.MAX_VALUE;
+        private boolean refused;
 
         FakeLink(String address, Listener listener) {
             this.address = address;
@@ -178,7 +180,7 @@ final class ScriptedCluster implements Driver {
 
         @Override
         public void send(Request request) {
-            if (dead.contains(address)) {
+            if (dead.contains(address) || refused) {
                 return;
             }
             if (request instanceof Request.Hello hello) {
@@ -191,7 +193,7 @@ final class ScriptedCluster implements Driver {
             } else if (request instanceof Request.Ping) {
                 reply(new Reply.Pong(epoch, 40));
                 tellTime();
-            } else if (request instanceof Request.SentAt sent && version >= 2) {
+            } else if (request instanceof Request.SentAt sent) {
                 sentAtNanos = sent.nodeMicros() * 1000;
             } else if (request instanceof Request.Call call) {
                 long start = Math.min(sentAtNanos, now + nodeClockAhead) - nodeClockAhead;
@@ -207,13 +209,17 @@ final class ScriptedCluster implements Driver {
         }
 
         private void tellTime() {
-            if (version >= 2) {
-                reply(new Reply.Clock((now + nodeClockAhead) / 1000));
-            }
+            reply(new Reply.Clock((now + nodeClockAhead) / 1000));
         }
 
         private void welcome(Request.Hello hello) {
-            if (hello.token().equals(token)) {
+            if (version < hello.lowestVersion()) {
+                refused = true;
+                reply(new Reply.Rejected(
+                        ErrorCode.INCOMPATIBLE,
+                        "node %s speaks protocol versions %d to %d, and the client %d to %d"
+                                .formatted(address, version, version, hello.lowestVersion(), hello.highestVersion())));
+            } else if (hello.token().equals(token)) {
                 reply(new Reply.Welcome(
                         version, ofAnotherCluster.contains(address) ? 8 : 7, address, List.of(A, B, C)));
                 tellTime();

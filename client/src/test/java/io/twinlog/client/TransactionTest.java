@@ -10,17 +10,16 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Step;
-import io.twinlog.protocol.wire.Wire;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Under locks, which is how every attempt runs against a cluster that has nodes of 0.3.0. */
 class TransactionTest extends ScriptedTest {
     private int attempts;
 
     private CompletableFuture<Committed<Integer>> readThenWrite(String table) {
         return cluster.connect().transactAsync(tx -> {
+            tx.takeLocks();
             attempts++;
             return tx.getAsync(table, KEY).thenApply(row -> {
                 tx.put(table, KEY);
@@ -41,29 +40,12 @@ class TransactionTest extends ScriptedTest {
                 .steps();
     }
 
-    @Test
-    void anOlderClusterIsSentNoCheckEvenByAnAttemptThatBeganBeforeItsWelcome() {
-        Twinlog db = Twinlog.options(ScriptedCluster.A).connect(cluster);
-        CompletableFuture<Committed<RowStep>> outcome =
-                db.transactAsync(tx -> tx.getAsync("memory", KEY).thenApply(row -> tx.put("memory", KEY)));
-        cluster.nextCall().done(1);
-
-        Received again = cluster.nextCall();
-        assertThat(part(again).first()).isTrue();
-        again.done(1);
-        Received commit = cluster.nextCall();
-        assertThat(steps(commit)).hasSize(1);
-        commit.done(2);
-        assertThat(cluster.outcome(outcome).version()).isEqualTo(new Version(1, 2));
-    }
-
     private static Command.Part part(Received call) {
         return (Command.Part) call.command();
     }
 
     @Test
     void aReadThatANodeCannotServeGoesToTheLockManager() {
-        cluster.version = Wire.CHECKS_VERSION;
         var unused = cluster.connect()
                 .transactAsync(tx -> tx.getAsync("memory", KEY).thenCompose(row -> tx.getAsync("disk", KEY)));
         cluster.nextCall().done(1);
@@ -90,6 +72,7 @@ class TransactionTest extends ScriptedTest {
     @Test
     void aConditionCannotBeAddedToAWriteThatHasLeft() {
         CompletableFuture<Committed<RowStep>> outcome = cluster.connect().transactAsync(tx -> {
+            tx.takeLocks();
             RowStep write = tx.put("memory", KEY);
             return tx.getAsync("memory", KEY).thenApply(row -> write.expect(KEY));
         });
@@ -115,11 +98,13 @@ class TransactionTest extends ScriptedTest {
 
     @Test
     void theFunctionsExceptionIsPassedOnOnlyOnceItsReadsAreConfirmed() {
-        CompletableFuture<Committed<Integer>> outcome = cluster.connect()
-                .transactAsync(tx -> tx.getAsync("memory", KEY).thenApply(row -> {
-                    tx.put("memory", KEY);
-                    throw new IllegalStateException("attempt " + ++attempts);
-                }));
+        CompletableFuture<Committed<Integer>> outcome = cluster.connect().transactAsync(tx -> {
+            tx.takeLocks();
+            return tx.getAsync("memory", KEY).thenApply(row -> {
+                tx.put("memory", KEY);
+                throw new IllegalStateException("attempt " + ++attempts);
+            });
+        });
         cluster.nextCall().done(1);
         cluster.nextCall().fail(ErrorCode.CONFLICT);
         cluster.nextCall().done(1);
@@ -134,6 +119,7 @@ class TransactionTest extends ScriptedTest {
     @Test
     void aFunctionThatSwallowsAnErrorStillDoesNotCommit() {
         CompletableFuture<Committed<Boolean>> outcome = cluster.connect().transactAsync(tx -> {
+            tx.takeLocks();
             tx.insert("memory", KEY);
             return tx.getAsync("memory", KEY).handle((row, error) -> true);
         });

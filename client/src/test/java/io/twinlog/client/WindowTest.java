@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.ScriptedCluster.Received;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Outcome;
-import io.twinlog.protocol.wire.Wire;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -168,15 +167,9 @@ class WindowTest extends ScriptedTest {
                 .toList();
     }
 
-    private Twinlog connectWithChecks() {
-        cluster.version = Wire.CHECKS_VERSION;
-        db.close();
-        return cluster.connect();
-    }
-
     @Test
     void transactionsThatGetNoTurnEndByTheirDeadlinesAndNeverRun() {
-        Twinlog client = connectWithChecks();
+        Twinlog client = db;
         var patient = read(client, 1000);
         var hasty = read(client.withTimeout(Duration.ofMillis(100)), 1000);
         cluster.pass(100 + 30);
@@ -192,7 +185,7 @@ class WindowTest extends ScriptedTest {
 
     @Test
     void onceTransactionsHaveWaitedForHalfTheirTimeTheNewestBeginsFirst() {
-        Twinlog client = connectWithChecks().withTimeout(Duration.ofMillis(300));
+        Twinlog client = db.withTimeout(Duration.ofMillis(300));
         read(client, 5000);
         cluster.pass(160);
         CompletableFuture<Boolean> begun = new CompletableFuture<>();
@@ -207,7 +200,7 @@ class WindowTest extends ScriptedTest {
 
     @Test
     void functionsThatWaitForSomethingElseKeepNoOtherFromBeginning() {
-        Twinlog client = connectWithChecks();
+        Twinlog client = db;
         for (int number = 0; number < 20_000; number++) {
             var unused = client.transactAsync(tx -> new CompletableFuture<>());
         }

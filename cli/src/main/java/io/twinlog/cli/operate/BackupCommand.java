@@ -135,27 +135,14 @@ public final class BackupCommand implements Callable<Integer> {
         });
     }
 
-    /** Returns the size of the node's checkpoint. */
+    /** Returns the size of the node's checkpoint. A call that reaches its time limit is made again, and the node's work goes on. */
     private static long begin(Twinlog node, long index) throws InterruptedIOException {
-        try {
-            return begin(node, BackupSource.BEGIN_AND_REDACT, index);
-        } catch (TwinlogException e) {
-            if (e.code() != ErrorCode.BAD_REQUEST || !e.detail().contains(BackupSource.BEGIN_AND_REDACT)) {
-                throw e;
-            }
-            // A node of release 0.4 names the action that it does not know.
-            return begin(node, BackupSource.BEGIN, index);
-        }
-    }
-
-    /** A call that reaches its time limit is made again, and the node's work goes on. */
-    private static long begin(Twinlog node, String action, long index) throws InterruptedIOException {
         Duration limit = Duration.ofMillis(Limits.CALL_TIMEOUT_MS);
         while (true) {
             long askedAt = System.nanoTime();
             try {
-                return Long.parseLong(
-                        awaitWhileAlive(node, node.withTimeout(limit).adminAsync(action, Long.toString(index))));
+                return Long.parseLong(awaitWhileAlive(
+                        node, node.withTimeout(limit).adminAsync(BackupSource.BEGIN_AND_REDACT, Long.toString(index))));
             } catch (TwinlogException e) {
                 if (System.nanoTime() - askedAt < limit.toNanos()) {
                     throw e;

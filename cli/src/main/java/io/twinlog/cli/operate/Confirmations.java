@@ -24,9 +24,7 @@ final class Confirmations {
         OBEYS,
         NOT_YET,
         /** It has obeyed a change of the asker's own credential, or has never heard of that credential. */
-        REFUSES_THE_ASKER,
-        /** A node of release 0.4 does not know the question. */
-        CANNOT_BE_ASKED
+        REFUSES_THE_ASKER
     }
 
     private Confirmations() {}
@@ -52,7 +50,7 @@ final class Confirmations {
                     asked.values().stream().map(CompletableFuture::join).toList();
             askerKeepsItsRights |= answers.contains(Answer.OBEYS);
             asked.forEach((seat, answer) -> {
-                if (answer.join() == Answer.OBEYS || answer.join() == Answer.CANNOT_BE_ASKED) {
+                if (answer.join() == Answer.OBEYS) {
                     awaited.remove(seat);
                 }
             });
@@ -75,7 +73,6 @@ final class Confirmations {
             return Objects.equals(obeys, true) ? Answer.OBEYS : Answer.NOT_YET;
         }
         return switch (refusal.code()) {
-            case BAD_REQUEST -> Answer.CANNOT_BE_ASKED;
             case UNAUTHENTICATED, FORBIDDEN -> Answer.REFUSES_THE_ASKER;
             default -> Answer.NOT_YET;
         };

@@ -56,7 +56,7 @@ final class Visit implements AutoCloseable {
     }
 
     RawCaller raw(String address) throws IOException {
-        return new RawCaller(dial(address), any(tokens), any(List.of(Wire.CHECKS_VERSION, Wire.HIGHEST_VERSION)));
+        return new RawCaller(dial(address), any(tokens), any(List.of(Wire.LOWEST_VERSION, Wire.HIGHEST_VERSION)));
     }
 
     /** Sends the start of a request to any node, and reads nothing. */

@@ -134,10 +134,6 @@ public abstract class Call extends Flight {
         return statement == null ? "" : statement.kind();
     }
 
-    final boolean needsVersion3() {
-        return statement != null ? statement.needsVersion3() : command instanceof Command.ChangeTable;
-    }
-
     protected final @Nullable Statement statement() {
         return statement;
     }

@@ -4,7 +4,6 @@ import io.twinlog.client.port.Driver;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
-import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -106,27 +105,11 @@ public final class ClientCore {
         }
         earliestDeadline = Math.min(earliestDeadline, call.deadline);
         wake();
-        if (call.needsVersion3() && catalog.protocolVersion() == Wire.LOWEST_VERSION) {
-            refuseUntilUpgraded(call);
-            return;
-        }
         if (call.command instanceof Command.Local) {
             localCalls.submit(call);
         } else {
             session.submit(call);
         }
-    }
-
-    /** A version is named only in a welcome, so the client connects anew to learn whether the upgrade has ended. */
-    private void refuseUntilUpgraded(Call call) {
-        Connection manager = locator.manager();
-        if (manager != null && timing.now() - manager.openedAt >= Timing.ASK_VERSION) {
-            disconnect(manager, "it was asked again for its version", null);
-        }
-        onRefused(
-                call,
-                new Reply.Failed(
-                        0, 0, ErrorCode.UNAVAILABLE, "this needs feature level 3, which the cluster has not reached"));
     }
 
     public void watch(Subscription watch) {
@@ -347,7 +330,8 @@ public final class ClientCore {
                 } else {
                     locator.onWelcome(connection, now);
                 }
-            } else if (reply instanceof Reply.Rejected rejection) {
+            } else if (reply instanceof Reply.Rejected rejected) {
+                Reply.Rejected rejection = OldNodes.explain(rejected);
                 disconnect(connection, rejection.message(), rejection);
             } else if (reply instanceof Reply.Attached attached) {
                 sawEpoch(attached.session().epoch());

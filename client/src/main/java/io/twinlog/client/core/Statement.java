@@ -1,7 +1,6 @@
 package io.twinlog.client.core;
 
 import io.twinlog.protocol.Command;
-import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import io.twinlog.protocol.wire.ProgramEncoder;
@@ -22,7 +21,6 @@ public final class Statement {
     private final boolean mayWrite;
     private final boolean reused;
     private final boolean hasHandles;
-    private final boolean needsVersion3;
 
     /** Made on first use. Threads may race to do it, and get equal strings. */
     private @Nullable String kind;
@@ -47,18 +45,6 @@ public final class Statement {
         this.steps = reused ? all.size() : 0;
         this.mayWrite = program.mayWrite();
         this.reused = reused;
-        this.needsVersion3 = all.stream().anyMatch(Statement::needsVersion3);
-    }
-
-    private static boolean needsVersion3(Step step) {
-        return step instanceof Step.Count
-                || (step instanceof Step.Row row
-                        && row.values().values().stream().anyMatch(Expression.Context.class::isInstance));
-    }
-
-    /** Whether a node of an older protocol would take it for malformed. */
-    boolean needsVersion3() {
-        return needsVersion3;
     }
 
     /** The names of its tables. Programs that have the same are likely to wait for the same things. */

@@ -35,9 +35,6 @@ public final class Timing {
     /** How often a client that has taken a detour tries the direct way again. */
     static final long TRY_DIRECT = 2000 * MS;
 
-    /** How often a client whose calls need a newer protocol asks whether the cluster speaks it by now. */
-    static final long ASK_VERSION = 1000 * MS;
-
     /** How long most seats may belong to another cluster, with no lock manager, before the client gives up on its own. */
     static final long SUPPLANTED = 20_000 * MS;
 

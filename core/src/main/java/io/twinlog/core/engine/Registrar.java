@@ -1,7 +1,6 @@
 package io.twinlog.core.engine;
 
 import io.twinlog.core.cluster.Logs;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.state.CallId;
 import io.twinlog.core.state.DiskCommand;
 import io.twinlog.core.state.DiskState;
@@ -99,11 +98,10 @@ final class Registrar {
 
     /**
      * Ids skip as far as revisions do, so that two histories from one snapshot share none. They skip only a few if they would
-     * reach those of an era, or beside release 0.4, whose heap grows with the highest id.
+     * reach those of an era.
      */
     private int nextIdAfter(Schema schema, long skipped) {
-        boolean inStep =
-                logs.featureLevel() >= FeatureLevel.RELEASE_0_5 && schema.nextId() + skipped <= HIGHEST_ID_AFTER_SKIP;
+        boolean inStep = schema.nextId() + skipped <= HIGHEST_ID_AFTER_SKIP;
         return schema.nextId() + (int) (inStep ? skipped : Math.min(skipped, FEW_IDS));
     }
 }

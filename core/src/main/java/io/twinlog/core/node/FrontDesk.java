@@ -52,7 +52,7 @@ final class FrontDesk implements Desk {
         int version = Math.min(hello.highestVersion(), highestVersion());
         long clusterId = cluster.clusterId();
         String problem = "";
-        if (version < Math.max(hello.lowestVersion(), lowestVersion())) {
+        if (version < Math.max(hello.lowestVersion(), Wire.LOWEST_VERSION)) {
             problem = noCommonVersion(hello.lowestVersion(), hello.highestVersion());
         } else if (hello.clusterId() != 0 && clusterId != 0 && hello.clusterId() != clusterId) {
             problem = "belongs to cluster %016x, and the client to %016x".formatted(clusterId, hello.clusterId());
@@ -68,11 +68,11 @@ final class FrontDesk implements Desk {
     private String noCommonVersion(int clientsLowest, int clientsHighest) {
         return "speaks protocol versions %d to %d, and the client %d to %d%s"
                 .formatted(
-                        lowestVersion(),
+                        Wire.LOWEST_VERSION,
                         highestVersion(),
                         clientsLowest,
                         clientsHighest,
-                        clientsHighest < lowestVersion() ? "; upgrade the client" : "");
+                        clientsHighest < Wire.LOWEST_VERSION ? "; upgrade the client to 0.5.0 or later" : "");
     }
 
     private void reject(ClientConnection connection, String problem) {
@@ -80,18 +80,9 @@ final class FrontDesk implements Desk {
         connection.close();
     }
 
-    /** A client of version 2 would misread a table whose columns have changed, and mark a backup with too low a level. */
-    private int lowestVersion() {
-        return Math.min(highestVersion(), Wire.CHECKS_VERSION);
-    }
-
     /** A call may be sent again to any later lock manager, so clients may use only what every seat understands. */
     private int highestVersion() {
-        return switch (cluster.featureLevel()) {
-            case FeatureLevel.RELEASE_0_3 -> Wire.LOWEST_VERSION;
-            case FeatureLevel.RELEASE_0_4 -> Wire.CHECKS_VERSION;
-            default -> Wire.HIGHEST_VERSION;
-        };
+        return cluster.featureLevel() >= FeatureLevel.RELEASE_0_6 ? Wire.HIGHEST_VERSION : Wire.LOWEST_VERSION;
     }
 
     private void welcome(ClientConnection connection, int version) {
@@ -104,11 +95,7 @@ final class FrontDesk implements Desk {
             announcedRoster = cluster.rosterRevision();
             announcedVersion = highestVersion();
             for (Link link : List.copyOf(engine.links())) {
-                if (link.protocolVersion() < lowestVersion()) {
-                    reject(link.connection(), noCommonVersion(Wire.LOWEST_VERSION, link.protocolVersion()));
-                } else {
-                    welcome(link.connection(), Math.min(link.protocolVersion(), announcedVersion));
-                }
+                welcome(link.connection(), Math.min(link.protocolVersion(), announcedVersion));
             }
         }
     }

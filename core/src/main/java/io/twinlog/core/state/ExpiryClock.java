@@ -79,8 +79,7 @@ public final class ExpiryClock {
         }
         ByteSource note = new ByteSource(row.array(), 1, row.size() - 1);
         sample(note.readLong(), note.readLong(), nowNanos);
-        // A lock manager of release 0.4 leaves this out.
-        startMillis = note.hasRemaining() ? note.readLong() : sampledMillis;
+        startMillis = note.readLong();
         return true;
     }
 

@@ -1,7 +1,6 @@
 package io.twinlog.core.transactions;
 
 import io.twinlog.core.memory.KeyedHash;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.state.AddedColumns;
 import io.twinlog.core.state.IndexedColumns;
 import io.twinlog.core.state.MemoryState;
@@ -204,7 +203,6 @@ final class Compiler {
         if (!step.writes() || step.operation() == Step.RowOperation.DELETE) {
             throw bad(number, "only a write of a row can give it a time to live");
         } else if (!table.expires()) {
-            state.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "a time to live");
             int growth = table.withExpiry(schema.nextId()).encodedBytes() - table.encodedBytes();
             Failure.checkLimit(
                     schema.definitionBytes() + growth,

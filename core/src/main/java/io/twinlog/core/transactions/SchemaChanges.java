@@ -1,6 +1,5 @@
 package io.twinlog.core.transactions;
 
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.state.ExpiryClock;
 import io.twinlog.core.state.SchemaChange;
 import io.twinlog.core.state.TableRef;
@@ -70,7 +69,6 @@ public final class SchemaChanges {
 
     private static Operation changeTable(String name, TableChange change) {
         return (workspace, _) -> {
-            workspace.state.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "changing a table");
             Table table = workspace.schema().table(name);
             Table changed = change.applyTo(table);
             if (!changed.equals(table)) {

@@ -226,9 +226,7 @@ public final class Session {
         if (reply instanceof Reply.Done || reply instanceof Reply.Changes || reply instanceof Reply.Attached) {
             outbox.sendIfNewer(schema);
         }
-        if (version >= Wire.PAST_TABLES_VERSION || !(reply instanceof Reply.WatchedTable)) {
-            outbox.send(reply);
-        }
+        outbox.send(reply);
         boolean first = version == 0;
         version = reply instanceof Reply.Welcome welcome ? welcome.version() : version;
         if (first && version != 0) {

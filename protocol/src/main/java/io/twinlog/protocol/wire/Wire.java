@@ -14,7 +14,8 @@ public final class Wire {
     /** "TWLD", in place of {@link #MAGIC}: the node is to pass the whole connection on to the lock manager. */
     public static final int DETOUR_MAGIC = 0x54574C44;
 
-    public static final int LOWEST_VERSION = 2;
+    /** That of release 0.5. Older clients and nodes are refused. */
+    public static final int LOWEST_VERSION = 4;
 
     /**
      * Each side sends only what the version in the welcome allows. Whatever a version adds has a tag of its own, so

@@ -30,7 +30,7 @@ public final class BackupSource implements AdminHandler {
     public static final String POSITION = PREFIX + "position";
     /** Takes an index that the checkpoint must include, and answers with its size in bytes. */
     public static final String BEGIN = PREFIX + "begin";
-    /** As {@link #BEGIN}, for a caller that takes dropped values out if the node lacks the room. Release 0.4 lacks it. */
+    /** As {@link #BEGIN}, for a caller that takes dropped values out if the node lacks the room. */
     public static final String BEGIN_AND_REDACT = PREFIX + "begin-and-redact";
     /** Takes a part's number, and answers with the part as a string of base 64, empty past the end. */
     public static final String READ = PREFIX + "read";

@@ -14,7 +14,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,11 +51,6 @@ public record NodeStatus(
         @Nullable String certificateExpiresAt,
         @Nullable String restartObstacle,
         Map<String, String> troubleBySeat) {
-
-    public NodeStatus {
-        // The status of release 0.3.0 lacks it.
-        troubleBySeat = Objects.requireNonNullElse(troubleBySeat, Map.of());
-    }
 
     public record LockManager(String node, String address, long registration) {}
 

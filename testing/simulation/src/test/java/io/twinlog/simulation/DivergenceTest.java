@@ -200,7 +200,7 @@ class DivergenceTest {
     @ValueSource(strings = {"it is killed", "the lock manager is killed"})
     void aMissedVerdictIsRememberedAtTheOldLevelToo(String how) {
         cluster.close();
-        startWith(settings -> settings.withHighestLevel(FeatureLevel.RELEASE_0_4));
+        startWith(settings -> settings.withHighestLevel(FeatureLevel.LOWEST_LIVE));
         aNodeThatMissesItsVerdictIsRebuiltAllTheSame(how);
     }
 

@@ -34,7 +34,7 @@ class RestoredInAnUpgradeTest {
                 1,
                 3,
                 settings ->
-                        new NodeSettings(settings.withHighestLevel(FeatureLevel.RELEASE_0_4), EngineSettings.DEFAULT));
+                        new NodeSettings(settings.withHighestLevel(FeatureLevel.LOWEST_LIVE), EngineSettings.DEFAULT));
         all = cluster.nodes();
         db = connectAndCreateTables(cluster);
         cluster.await(increment(db, "a", DISK));
@@ -44,20 +44,6 @@ class RestoredInAnUpgradeTest {
     @AfterEach
     void stop() {
         cluster.close();
-    }
-
-    /** The simulated old node knows eras, where a real one does not. So this looks for the era itself. */
-    @Test
-    void noEraBeginsWhileASeatRunsAReleaseThatKnowsNone() {
-        upgrade(all.subList(0, 2));
-        Runnable restore = snapshotAll();
-        restart(all);
-        long seen = status(all.getFirst()).epoch();
-
-        restore.run();
-
-        assertThat(status(all.getFirst()).resetCause()).contains("lost its majority");
-        assertThat(status(all.getFirst()).epoch()).isGreaterThan(seen);
     }
 
     @Test
@@ -93,6 +79,7 @@ class RestoredInAnUpgradeTest {
 
         all.forEach(SimulatedNode::cutPower);
         snapshot.run();
+        all.forEach(OldFolders::age);
         cluster.runFor(SECOND);
         if (theOthersAreUpgraded) {
             upgrade(left);
@@ -125,6 +112,7 @@ class RestoredInAnUpgradeTest {
         return () -> {
             all.forEach(SimulatedNode::kill);
             snapshots.forEach(Runnable::run);
+            all.forEach(OldFolders::age);
             all.forEach(node -> OldCopies.flag(node, true));
             restart(all);
         };

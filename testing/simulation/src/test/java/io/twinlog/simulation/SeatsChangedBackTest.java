@@ -22,7 +22,7 @@ class SeatsChangedBackTest {
             1,
             3,
             node -> new NodeSettings(
-                    node.with(FLUSHING_EACH_ENTRY).withHighestLevel(FeatureLevel.RELEASE_0_4), EngineSettings.DEFAULT));
+                    node.with(FLUSHING_EACH_ENTRY).withHighestLevel(FeatureLevel.LOWEST_LIVE), EngineSettings.DEFAULT));
 
     @Test
     @KnownBug(journal = "seats-that-changed-back-on-0-4", failsWith = "the lost seat has rejoined")
@@ -36,6 +36,7 @@ class SeatsChangedBackTest {
         lost.kill();
         cluster.await(cluster.changeSeats(first.getFirst(), first));
         cluster.nodes().forEach(SimulatedNode::cutPower);
+        cluster.nodes().forEach(OldFolders::age);
         upgradeAndGoOnWithout(lost);
 
         lost.start();
@@ -59,6 +60,7 @@ class SeatsChangedBackTest {
         List<SimulatedNode> intact = cluster.nodesExcept(restored);
         cluster.nodes().forEach(SimulatedNode::cutPower);
         snapshots.forEach(Runnable::run);
+        cluster.nodes().forEach(OldFolders::age);
         restored.forEach(SimulatedNode::start);
         cluster.runFor(5 * SECOND);
         cluster.await(cluster.declareLost(restored.getFirst(), List.of(first.getLast())));

@@ -25,6 +25,7 @@ import io.twinlog.server.security.CredentialReader;
 import io.twinlog.server.security.Credentials;
 import io.twinlog.server.security.Tokens;
 import io.twinlog.simulation.OldCopies;
+import io.twinlog.simulation.OldFolders;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.DiskStore;
@@ -246,11 +247,13 @@ class RevokedTokensTest {
     }
 
     @Test
-    @KnownBug(journal = "h4-two-histories-share-their-counters", failsWith = "the token after the snapshots")
     void foldersThatArePutBackAtTheOldLevelReviveNoToken() {
         cluster.close();
-        startAt(FeatureLevel.RELEASE_0_4);
-        revokeAndBootFromSnapshots(OldCopies::startRestored);
+        startAt(FeatureLevel.LOWEST_LIVE);
+        revokeAndBootFromSnapshots(seat -> {
+            OldFolders.age(seat);
+            OldCopies.startRestored(seat);
+        });
     }
 
     private void revokeAndBootFromSnapshots(Consumer<SimulatedNode> start) {

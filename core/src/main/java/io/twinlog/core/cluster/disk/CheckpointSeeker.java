@@ -6,7 +6,6 @@ import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.DiskPhase;
 import io.twinlog.core.cluster.messages.PeerMessage.BadCheckpoint;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPart;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Raft;
@@ -84,9 +83,7 @@ final class CheckpointSeeker {
         if (source != null) {
             LOG.warn("The fetch from {} ends, and another source is preferred for the next", source);
             suspects.add(source);
-            if (context.levels.current() >= FeatureLevel.RELEASE_0_5) {
-                context.send(source, Lane.CONTROL, new BadCheckpoint());
-            }
+            context.send(source, Lane.CONTROL, new BadCheckpoint());
         }
     }
 

@@ -1,8 +1,14 @@
 package io.twinlog.core.cluster.membership;
 
 import io.twinlog.core.cluster.ForeignFolderException;
+import io.twinlog.core.cluster.messages.PeerCodec;
+import io.twinlog.core.cluster.messages.PeerMessage.Beacon;
+import io.twinlog.core.cluster.messages.PeerMessage.Declined;
+import io.twinlog.core.cluster.messages.PeerMessage.Pull;
+import io.twinlog.core.cluster.messages.Report;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.NodeLog;
+import io.twinlog.protocol.MalformedException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,6 +21,9 @@ import org.slf4j.Logger;
 public final class Levels {
     private static final Logger LOG = NodeLog.of(Levels.class);
     private static final int MAX_PULLERS = 256;
+    private static final String OLD_RELEASE = " runs a release before 0.5.0, or is held below feature level 4";
+    private static final String HOW_TO_UPGRADE =
+            "Upgrade every node to 0.5.0 first, or stop them all and start them on this release";
 
     private record Puller(int level, long seenAt) {}
 
@@ -25,8 +34,9 @@ public final class Levels {
 
     private int current = FeatureLevel.LOWEST;
     private Runnable onRise = () -> {};
-    private int unreadableLevel;
-    private long unreadableAt = Peer.NEVER;
+    private String obstacle = "";
+    private long obstacleAt = Peer.NEVER;
+    private long oldSeatAt = Peer.NEVER;
 
     Levels(Context context) {
         this.context = context;
@@ -40,6 +50,11 @@ public final class Levels {
         return context.settings.highestLevel();
     }
 
+    /** Until then this node only exchanges reports, and leaves its folder at the level that it found. */
+    public boolean isLive() {
+        return current >= FeatureLevel.LOWEST_LIVE;
+    }
+
     /** The action runs before anything of the new level is read. */
     public void onRise(Runnable action) {
         onRise = action;
@@ -48,6 +63,7 @@ public final class Levels {
     public void adopt(int level) {
         if (level > current) {
             current = level;
+            obstacle = "";
             LOG.info("The cluster's feature level is {}", level);
             onRise.run();
             context.requestReview();
@@ -73,15 +89,57 @@ public final class Levels {
 
     /** Notes a message of a level that this node cannot follow. */
     public void noteUnreadable(int level) {
-        unreadableLevel = level;
-        unreadableAt = context.now();
+        noteObstacle(tooOld("the cluster", level, highest()));
     }
 
-    /** Why this node is turned away by its cluster, in one line; empty if it is not. */
+    /**
+     * Whether a message may be read. A process that is starting sends at a low level too, so its release is known only by the
+     * highest level that it says it can follow.
+     *
+     * @throws MalformedException if the sender's release is too old
+     */
+    public boolean admits(PeerCodec.Envelope envelope) {
+        if (envelope.level() >= FeatureLevel.LOWEST_LIVE) {
+            return true;
+        }
+        switch (envelope.message()) {
+            case Beacon beacon
+            when Report.highestLevelIn(beacon.report()) < FeatureLevel.LOWEST_LIVE -> {
+                oldSeatAt = context.now();
+                if (!isLive()) {
+                    noteObstacle(envelope.from() + OLD_RELEASE + ". " + HOW_TO_UPGRADE);
+                }
+                throw new MalformedException(envelope.from() + OLD_RELEASE);
+            }
+            case Pull pull
+            when pull.highestLevel() < FeatureLevel.LOWEST_LIVE ->
+                throw new MalformedException(envelope.from() + OLD_RELEASE);
+            case Beacon _, Pull _, Declined _ -> {
+                return true;
+            }
+            default -> {
+                if (!isLive() && !hearsOldSeat()) {
+                    noteObstacle(envelope.from() + " is at feature level " + envelope.level()
+                            + ", and this node takes part only from level " + FeatureLevel.LOWEST_LIVE + ". "
+                            + HOW_TO_UPGRADE);
+                }
+                return false;
+            }
+        }
+    }
+
+    public boolean hearsOldSeat() {
+        return context.now() - oldSeatAt <= context.pace.patience();
+    }
+
+    private void noteObstacle(String line) {
+        obstacle = line;
+        obstacleAt = context.now();
+    }
+
+    /** Why levels keep this node out of its cluster, in one line; empty if they do not. */
     public String obstacle() {
-        return context.now() - unreadableAt > context.pace.patience()
-                ? ""
-                : tooOld("the cluster", unreadableLevel, highest());
+        return context.now() - obstacleAt > context.pace.patience() ? "" : obstacle;
     }
 
     /** @param level the highest that the puller and all the replicas below it can follow */

@@ -6,7 +6,6 @@ import io.twinlog.core.cluster.messages.PeerMessage.Part;
 import io.twinlog.core.cluster.messages.PeerMessage.Place;
 import io.twinlog.core.cluster.messages.PeerMessage.Pulled;
 import io.twinlog.core.cluster.messages.PeerMessage.Stripe;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Entry;
 import java.time.Duration;
@@ -128,10 +127,7 @@ public final class MemoryFetch {
     private void divide() {
         StripeFetch whole = stripes.getFirst();
         Place place = whole.place();
-        if (stripes.size() > 1
-                || place.cursor() == null
-                || context.settings.replica()
-                || context.levels.current() < FeatureLevel.RELEASE_0_4) {
+        if (stripes.size() > 1 || place.cursor() == null || context.settings.replica()) {
             return;
         }
         int count = Math.min(Stripe.MOST, sources.get().size());

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param highestLevel the highest feature level that this node can follow
  * @param highestLevelWithPullers the same, counting the read replicas that it feeds
  * @param tableLimitBytes how large the memory tables may grow on this node
- * @param departure this and what follows are sent only when they say something. Release 0.4 ignores them
+ * @param departure this and what follows are sent only when they say something
  * @param diskRefuses whether its disk is full or hung, and has not been found to take writes again
  * @param silence its setting for a leader's silence, in nanoseconds
  * @param strangers the seats in its settings that its roster lacks, and that may have been added since
@@ -43,7 +43,7 @@ public record Report(
         standing.write(out);
         disk.write(out);
         out.writeVarLong(memoryApplied).writeBoolean(memoryLed);
-        // Release 0.3.0 expects a list here. It is always empty.
+        // The format has a list here, which is always empty.
         out.writeVarLong(0);
         out.writeByte(highestLevel).writeByte(highestLevelWithPullers);
         testimony.write(out);
@@ -62,29 +62,50 @@ public record Report(
         return out.toByteArray();
     }
 
+    /** Reads only as far as the reports of all releases agree. */
+    public static int highestLevelIn(byte[] bytes) {
+        ByteSource in = new ByteSource(bytes);
+        var _ = Head.read(in);
+        return in.readByte();
+    }
+
+    private record Head(
+            @Nullable Charter charter,
+            Roster roster,
+            Standing standing,
+            DiskReport disk,
+            long memoryApplied,
+            boolean memoryLed) {
+        static Head read(ByteSource in) {
+            Head head = new Head(
+                    Optionals.read(in, Charter::read),
+                    Roster.read(in),
+                    Standing.read(in),
+                    DiskReport.read(in),
+                    in.readVarLong(),
+                    in.readBoolean());
+            var _ = in.readList(ByteSource::readString);
+            return head;
+        }
+    }
+
     public static Report decode(byte[] bytes) {
         ByteSource in = new ByteSource(bytes);
-        Charter charter = Optionals.read(in, Charter::read);
-        Roster roster = Roster.read(in);
-        Standing standing = Standing.read(in);
-        DiskReport disk = DiskReport.read(in);
-        long memoryApplied = in.readVarLong();
-        boolean memoryLed = in.readBoolean();
-        var _ = in.readList(ByteSource::readString);
+        Head head = Head.read(in);
         return new Report(
-                charter,
-                roster,
-                standing,
-                disk,
-                memoryApplied,
-                memoryLed,
+                head.charter,
+                head.roster,
+                head.standing,
+                head.disk,
+                head.memoryApplied,
+                head.memoryLed,
                 in.readByte(),
                 in.readByte(),
                 Testimony.read(in),
                 DiskTestimony.read(in),
                 in.readVarLong(),
                 in.readString(),
-                Vouching.read(in, standing),
+                Vouching.read(in, head.standing),
                 in.hasRemaining() ? in.readEnum(Departure.values()) : Departure.NONE,
                 in.hasRemaining() && in.readBoolean(),
                 ToldSilence.read(in),

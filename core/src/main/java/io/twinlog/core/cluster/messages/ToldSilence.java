@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The sender's setting for a leader's silence, in nanoseconds. It ends a message, and is left out if it is the usual one. */
 final class ToldSilence {
-    /** Release 0.4 tells none, and so is taken to have this. */
+
     private static final long USUAL = TimeUnit.MILLISECONDS.toNanos(400);
 
     private ToldSilence() {}

@@ -10,7 +10,6 @@ import io.twinlog.core.cluster.membership.Timings;
 import io.twinlog.core.cluster.messages.PeerMessage.LinkTrial;
 import io.twinlog.core.cluster.messages.PeerMessage.Probe;
 import io.twinlog.core.cluster.messages.Vitals;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
@@ -182,7 +181,7 @@ final class Checkup {
         int copies = flow.isQueued() || flow.flow().rotating() ? 1 : followers().size();
         double sent = sentPerSecond.usual(now - SLICES * pace.slice(), Long.MAX_VALUE) / 1e9 / copies;
         int bytes = (int) Math.min(LinkTrial.MOST_BYTES, sent * pace.silence() / 2);
-        boolean worthIt = bytes >= LEAST_TRIAL_BYTES && context.levels.current() >= FeatureLevel.RELEASE_0_4;
+        boolean worthIt = bytes >= LEAST_TRIAL_BYTES;
         neededBytesPerNano = worthIt ? sent : 0;
         if (worthIt && now - triedAt > pace.quarantine() / 20) {
             triedAt = now;

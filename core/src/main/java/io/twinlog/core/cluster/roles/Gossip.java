@@ -15,7 +15,6 @@ import io.twinlog.core.cluster.messages.PeerMessage.Beacon;
 import io.twinlog.core.cluster.messages.PeerMessage.WarmUp;
 import io.twinlog.core.cluster.messages.Report;
 import io.twinlog.core.cluster.messages.Standing;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.protocol.MalformedException;
@@ -97,8 +96,7 @@ final class Gossip {
     private boolean trustedAnEarlierProcess(Beacon beacon, Report report) {
         return beacon.echoProcess() != context.process.id()
                 && !beacon.lineage().isKnown()
-                && report.standing().diskCaughtUp()
-                && context.levels.current() >= FeatureLevel.RELEASE_0_5;
+                && report.standing().diskCaughtUp();
     }
 
     /** The settings may be from before a seat was removed and added again. Then we hear it, and it never hears us. */
@@ -190,6 +188,6 @@ final class Gossip {
                 && peer.standing().diskCaughtUp()
                 && Era.of(peer.report().disk().last().term())
                         == context.lineage().era();
-        return !compared && context.levels.current() >= FeatureLevel.RELEASE_0_5;
+        return !compared;
     }
 }

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * must be able to follow. Replicas are known only by their pulls, so this must hold for long enough that one whose source
  * has just restarted has found another.
  *
- * <p>An era cannot wait for that. Its first entry needs the level, and a node that knows no eras must not come back into one.
+ * <p>Folders of an older release have no leader until they reach {@link FeatureLevel#LOWEST_LIVE}, so any seat may raise those.
  */
 final class LevelRaiser {
     private static final int SETTLING_PATIENCES = 3;
@@ -26,6 +26,7 @@ final class LevelRaiser {
     private final DiskSide disk;
     private int candidate;
     private long candidateSince;
+    private long stoppedSince = Long.MAX_VALUE;
 
     LevelRaiser(Context context, Peers peers, DiskSide disk) {
         this.context = context;
@@ -34,11 +35,11 @@ final class LevelRaiser {
     }
 
     void review() {
+        if (!context.levels.isLive()) {
+            reviewOldFolders();
+        }
         DiskMember member = disk.member();
         Levels levels = context.levels;
-        if (member != null && member.inCharge() && member.awaitsEra() && peers.allKnowEras()) {
-            raiseTo(FeatureLevel.RELEASE_0_5);
-        }
         int possible = member != null && member.inCharge() && levels.current() < levels.highest()
                 ? others().mapToInt(LevelRaiser::levelBehind).reduce(levels.highestWithPullers(), Math::min)
                 : FeatureLevel.LOWEST;
@@ -46,14 +47,27 @@ final class LevelRaiser {
             candidate = possible;
             candidateSince = context.now();
         }
-        boolean settled = context.now() - candidateSince >= SETTLING_PATIENCES * context.pace.patience();
-        if (settled && possible > levels.current()) {
-            raiseTo(possible);
+        if (hasSettled(candidateSince) && possible > levels.current()) {
+            disk.storeLevel(possible, () -> levels.adopt(possible));
         }
     }
 
-    private void raiseTo(int level) {
-        disk.storeLevel(level, () -> context.levels.adopt(level));
+    /** The rise shuts older nodes out for good, so it waits until their cluster has stopped. A silent seat may be one of them. */
+    private void reviewOldFolders() {
+        boolean stopped = context.clusterId() != 0
+                && !context.levels.hearsOldSeat()
+                && peers.present().stream().noneMatch(peer -> peer.report().memoryLed())
+                && context.roster()
+                        .hasMajority(seat ->
+                                seat.equals(context.name()) || peers.get(seat).heard());
+        stoppedSince = stopped ? Math.min(stoppedSince, context.now()) : Long.MAX_VALUE;
+        if (stopped && (peers.seated().stream().allMatch(Peer::heard) || hasSettled(stoppedSince))) {
+            context.levels.adopt(FeatureLevel.LOWEST_LIVE);
+        }
+    }
+
+    private boolean hasSettled(long since) {
+        return context.now() - since >= SETTLING_PATIENCES * context.pace.patience();
     }
 
     List<String> heldBackBy() {

@@ -10,7 +10,6 @@ import io.twinlog.core.cluster.messages.PeerMessage.LinkTrial;
 import io.twinlog.core.cluster.messages.PeerMessage.Probe;
 import io.twinlog.core.cluster.messages.PeerMessage.ProbeReply;
 import io.twinlog.core.cluster.messages.Vitals;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import java.util.HashSet;
 import java.util.List;
@@ -103,7 +102,7 @@ final class Probes {
     void sendRound(Probe probe) {
         long now = probe.sentAt();
         slowAt = now - dueAt > pace.sluggish() ? now : slowAt;
-        boolean large = now - largeSentAt >= pace.calm() && context.levels.current() >= FeatureLevel.RELEASE_0_4;
+        boolean large = now - largeSentAt >= pace.calm();
         for (Peer peer : peers.present()) {
             peer.path.onSent(now);
             context.send(peer.seat, Lane.CONTROL, probe);

@@ -589,7 +589,7 @@ class DisksTest {
         all.world.runFor(SECOND);
         node.kill();
 
-        node.settings = node.settings.withHighestLevel(FeatureLevel.LOWEST);
+        node.settings = node.settings.withHighestLevel(FeatureLevel.LOWEST_LIVE);
         node.start();
         assertThatThrownBy(() -> all.world.runFor(SECOND))
                 .hasStackTraceContaining("feature level " + FeatureLevel.HIGHEST);

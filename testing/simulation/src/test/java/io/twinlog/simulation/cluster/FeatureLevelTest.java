@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FeatureLevelTest {
-    private static final int OLD = FeatureLevel.LOWEST;
+    private static final int OLD = FeatureLevel.LOWEST_LIVE;
     private static final int NEW = FeatureLevel.HIGHEST;
 
     @Test

@@ -25,7 +25,6 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
@@ -406,19 +405,6 @@ class ChangeTableTest extends EngineScenario {
             reset();
         });
         assertThatThrownBy(() -> row.getLong("data")).hasMessageContaining("and back");
-    }
-
-    @Test
-    @KnownBug(journal = "s9-late-names-that-no-node-gives", failsWith = "the column that was read")
-    void norIsOneAtFeatureLevelThree() {
-        restartWith(3, FeatureLevel.RELEASE_0_4);
-        Row row = answerLostBetweenTwoTrades(() -> {});
-        assertThat(CompletableFuture.completedFuture(row)
-                        .thenApply(read -> read.isNull("data"))
-                        .exceptionally(unreadable -> false)
-                        .join())
-                .as("the column that was read is the empty one")
-                .isFalse();
     }
 
     /** A row whose count was called data when it was read. Its client has heard of neither change. */

@@ -18,6 +18,7 @@ import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
+import io.twinlog.simulation.OldFolders;
 import io.twinlog.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -176,10 +177,10 @@ class ExpiryTest extends EngineScenario {
     @Test
     @KnownBug(journal = "t1-folders-of-0-4-have-no-time", failsWith = "a row with an hour to live")
     void clocksThatComeBackAYearAheadChangeNothingBelowLevel4() {
-        restartWith(3, FeatureLevel.RELEASE_0_4);
         putFor(DISK, "a", 3600);
         cluster.runFor(SECOND);
         cluster.nodes().forEach(SimulatedNode::cutPower);
+        cluster.nodes().forEach(OldFolders::age);
         cluster.nodes().forEach(node -> node.host().jumpWallClock(YEAR_MILLIS));
         reset();
         cluster.runFor(SECOND);

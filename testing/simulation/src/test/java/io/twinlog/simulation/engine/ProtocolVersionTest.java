@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A client is sent nothing that its version of the protocol lacks. */
 class ProtocolVersionTest extends EngineScenario {
     @ParameterizedTest
-    @CsvSource({"2, 2, 11, 0", "4, 3, 11, 0", "4, 4, 11, 1"})
+    @CsvSource({"4, 4, 11, 1", "5, 4, 11, 1"})
     void aWatchedDeleteComesInTheFormThatWasAgreed(int level, int version, byte tag, int tables) {
         restartWith(3, level);
         await(increment(db, "a", MEMORY));
@@ -43,15 +43,15 @@ class ProtocolVersionTest extends EngineScenario {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void aClientThatKnowsNoChangedTablesIsRefusedAndToldWhy(int version) {
+    @ValueSource(ints = {1, 2, 3})
+    void aClientOlderThanRelease05IsRefusedAndToldWhy(int version) {
         RawSession client = new RawSession(cluster, follower(), version, Access.OPEN);
         cluster.runFor(SECOND);
 
         assertThat(client.replies).singleElement().isInstanceOfSatisfying(Reply.Rejected.class, rejected -> {
             assertThat(rejected.code()).isEqualTo(ErrorCode.INCOMPATIBLE);
             assertThat(rejected.message())
-                    .contains("versions 3 to 4", "the client 1 to " + version, "upgrade the client");
+                    .contains("versions 4 to ", "the client 1 to " + version, "upgrade the client to 0.5.0");
         });
     }
 

@@ -4,17 +4,12 @@ import static io.twinlog.client.TableBuilder.memoryTable;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.client.Arguments;
-import io.twinlog.client.Prepared;
-import io.twinlog.client.Scan;
 import io.twinlog.core.node.NodeSettings;
-import io.twinlog.core.port.Access;
 import io.twinlog.core.port.FeatureLevel;
-import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.wire.Wire;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** What clients meet while the feature level rises under them. */
@@ -50,38 +45,13 @@ class RisingLevelTest extends EngineScenario {
     }
 
     @Test
-    void aClientOfVersion2IsServedOnlyUntilTablesCanChange() {
-        startAt(FeatureLevel.RELEASE_0_3);
-        RawSession client = new RawSession(cluster, manager(), 2, Access.OPEN);
-        cluster.runFor(SECOND);
-        assertThat(client.all(Reply.Rejected.class)).isEmpty();
-
-        letTheLevelRise();
-
-        assertThat(client.all(Reply.Rejected.class)).singleElement().asString().contains("upgrade the client");
-    }
-
-    @Test
-    void version4IsNamedOnlyOnceEveryNodeSpeaksIt() {
-        startAt(FeatureLevel.RELEASE_0_4);
+    void theNewestVersionIsNamedOnlyOnceEveryNodeSpeaksIt() {
+        startAt(FeatureLevel.RELEASE_0_5);
         RawSession client = new RawSession(cluster, manager());
-        assertThat(client.all(Reply.Welcome.class).getLast().version()).isEqualTo(3);
-
-        letTheLevelRise();
-
         assertThat(client.all(Reply.Welcome.class).getLast().version()).isEqualTo(4);
-    }
-
-    @Test
-    void aPreparedWriteThatHadToWaitForTheLevelThenWorks() {
-        startAt(FeatureLevel.RELEASE_0_3);
-        Prepared expiring = steps(steps -> steps.put(MEMORY, id("a")).ttl(Duration.ofHours(1)))
-                .prepare();
-        assertFails(db.runAsync(expiring, Arguments.none()), ErrorCode.UNAVAILABLE, "level");
 
         letTheLevelRise();
 
-        await(db.runAsync(expiring, Arguments.none()));
-        assertThat(ids(Scan.of(MEMORY))).containsExactly("a");
+        assertThat(client.all(Reply.Welcome.class).getLast().version()).isEqualTo(Wire.HIGHEST_VERSION);
     }
 }

@@ -1,0 +1,39 @@
+package io.twinlog.simulation;
+
+import io.twinlog.core.cluster.messages.RaftCodec;
+import io.twinlog.core.cluster.messages.Roster;
+import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.core.port.StoreKeys;
+import io.twinlog.protocol.ByteSource;
+import java.util.Arrays;
+import java.util.Objects;
+
+/** Makes the folder of a stopped node look as release 0.4 left its own. */
+public final class OldFolders {
+    private static final byte[] IDENTITY = {0, 'i'};
+    private static final byte[] HEADER = {StoreKeys.CLUSTER, 'h'};
+    private static final byte[] TIME = {StoreKeys.ENGINE, 'w'};
+
+    private OldFolders() {}
+
+    /** The log stays as it is, so the tables should be flushed at each entry. */
+    public static void age(SimulatedNode node) {
+        byte[] identity =
+                Objects.requireNonNull(node.logDisk().rows().get(IDENTITY)).clone();
+        identity[0] = FeatureLevel.RELEASE_0_4;
+        node.logDisk().tamper(IDENTITY, identity);
+        byte[] header = node.tableDisk().rows().get(HEADER);
+        if (header != null) {
+            node.tableDisk().tamper(HEADER, withoutLineage(header));
+        }
+        node.tableDisk().tamper(TIME, null);
+    }
+
+    private static byte[] withoutLineage(byte[] header) {
+        ByteSource in = new ByteSource(header);
+        in.skip(Long.BYTES);
+        var _ = RaftCodec.readConfiguration(in);
+        var _ = Roster.read(in);
+        return Arrays.copyOf(header, header.length - in.remaining());
+    }
+}
