@@ -15,7 +15,7 @@ import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolHandler;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolManager;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolManagerFactory;
-import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSession;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
 import org.apache.activemq.artemis.core.remoting.impl.AbstractAcceptor;
 import org.apache.activemq.artemis.core.remoting.impl.netty.ActiveMQChannelHandler;
 import org.apache.activemq.artemis.core.remoting.server.impl.RemotingServiceImpl;
@@ -27,13 +27,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Artemis's part of one MQTT connection. Its handlers are called directly, so that it can be given packets after the socket has
- * closed, and hear of the close only when it is done with them. That takes five of its private fields.
+ * closed, and hear of the close only when it is done with them. That takes three of its private fields.
  */
 final class ArtemisSide {
     private static final VarHandle QUEUE = field("mqttMessageActor", Actor.class);
     private static final VarHandle MANAGER = field("protocolManager", MQTTProtocolManager.class);
-    private static final VarHandle CONTEXT = field("ctx", ChannelHandlerContext.class);
-    private static final VarHandle SESSION = field("session", MQTTSession.class);
     private static final VarHandle DESTROYED = PrivateFields.find(MQTTConnection.class, "destroyed", boolean.class);
     private static final long POLL_MILLIS = 5;
 
@@ -57,7 +55,6 @@ final class ArtemisSide {
         handler = (MQTTProtocolHandler) context.handler();
         manager = (MQTTProtocolManager) MANAGER.get(handler);
         queue = (Actor<MqttMessage>) QUEUE.get(handler);
-        CONTEXT.set(handler, context);
         stopTakeoversByNotice();
     }
 
@@ -85,6 +82,15 @@ final class ArtemisSide {
         login.addConnection(connection);
     }
 
+    int mostPacketBytes() {
+        return manager.getMqttMaxPacketSize() > 0 ? manager.getMqttMaxPacketSize() : MQTTUtil.MAX_PACKET_SIZE;
+    }
+
+    /** Whether packets wait for one of Artemis's threads. */
+    boolean isBusy() {
+        return queue.remaining() > 0;
+    }
+
     boolean allowsTakeovers() {
         return manager.isAllowLinkStealing();
     }
@@ -96,7 +102,7 @@ final class ArtemisSide {
 
     /** The CONNACK with which the broker would turn this client away, if it would. */
     CompletableFuture<Optional<MqttMessage>> objection(MqttConnectPayload client, boolean speaksMqtt5) {
-        Vetting vetting = new Vetting(server, limits, manager, connection, (MQTTSession) SESSION.get(handler));
+        Vetting vetting = new Vetting(server, limits, manager, connection, connection.getSession());
         var objection =
                 CompletableFuture.supplyAsync(() -> vetting.objection(client, speaksMqtt5), server.getThreadPool());
         validation = objection;
@@ -130,7 +136,7 @@ final class ArtemisSide {
 
     /** Tells Artemis that the socket has closed. Completes once it will do no more for this connection. */
     CompletableFuture<Boolean> hangUp(@Nullable Throwable cause) {
-        if (!validation.isDone() || queue.remaining() > 0 || !queue.isFlushed()) {
+        if (!validation.isDone() || isBusy() || !queue.isFlushed()) {
             CompletableFuture<Boolean> done = new CompletableFuture<>();
             CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
                     .execute(() -> {

@@ -16,6 +16,14 @@ final class Connects {
         return connect.variableHeader().version() == MqttVersion.MQTT_5.protocolLevel();
     }
 
+    /** Whether its session may have begun before this connection, or go on after it. */
+    static boolean sessionLasts(MqttConnectMessage connect) {
+        var expiry =
+                connect.variableHeader().properties().getProperty(MqttPropertyType.SESSION_EXPIRY_INTERVAL.value());
+        return !connect.variableHeader().isCleanSession()
+                || (expiry != null && !expiry.value().equals(0));
+    }
+
     /** What the packet alone shows that the plugin or Artemis would refuse. */
     static Optional<Refusal> flaw(MqttConnectMessage connect) {
         MqttConnectPayload client = connect.payload();

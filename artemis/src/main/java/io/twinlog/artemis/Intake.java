@@ -26,13 +26,19 @@ final class Intake {
     }
 
     private final LongSupplier clock;
+    private final int window;
     private final Map<Step, NavigableMap<Long, Ticket>> waiting =
             new EnumMap<>(Map.of(Step.SESSION, new TreeMap<>(), Step.VETTING, new TreeMap<>()));
     private long lastNumber;
     private int working;
 
     Intake(LongSupplier clock) {
+        this(clock, WINDOW);
+    }
+
+    Intake(LongSupplier clock, int window) {
         this.clock = clock;
+        this.window = window;
     }
 
     Ticket newTicket() {
@@ -41,7 +47,7 @@ final class Intake {
 
     private void fill() {
         for (NavigableMap<Long, Ticket> line : waiting.values()) {
-            while (working < WINDOW && !line.isEmpty()) {
+            while (working < window && !line.isEmpty()) {
                 boolean isCrowded = clock.getAsLong() - line.firstEntry().getValue().since >= CROWDED_NANOS;
                 Ticket next = (isCrowded ? line.pollLastEntry() : line.pollFirstEntry()).getValue();
                 working++;

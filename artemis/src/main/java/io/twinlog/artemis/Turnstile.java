@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -18,6 +19,7 @@ import io.twinlog.registry.Arrival;
 import io.twinlog.registry.Listener;
 import io.twinlog.registry.Loss;
 import io.twinlog.registry.Registration;
+import java.io.IOException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,10 +29,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands before Artemis in one connection's pipeline, and holds its CONNECT back. It checks the user, asks whether Artemis
+ * Takes the place of the decoder in one connection's pipeline, and holds its CONNECT back. It checks the user, asks whether Artemis
  * would let the client in, and only then takes the ID. No thread waits meanwhile. Its state belongs to the connection's thread.
  *
- * <p>A client that has sent its packets and left takes no ID, since its next connection may have that by now. They are still delivered.
+ * <p>A client that has sent its packets and left takes no ID, since its next connection may have that by now. They are still delivered,
+ * apart from its {@link Resends}.
  */
 final class Turnstile extends ChannelDuplexHandler implements Listener {
     private static final byte SESSION_TAKEN_OVER = (byte) 0x8E;
@@ -63,6 +66,13 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
 
     /** Set once all that is left is to deliver its packets, which no later connection need cut short. */
     private boolean onlyDelivers;
+
+    /** Set if the client had left before Artemis got its CONNECT, and has a session that lasts. */
+    private @Nullable Resends resends;
+
+    private boolean sessionLasts;
+    /** Artemis has the CONNECT, but not yet all that was held. It gets the rest even if the connection closes. */
+    private boolean replays;
 
     private boolean closed;
     private @Nullable Throwable failure;
@@ -99,30 +109,44 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext unused, Object packet) {
-        MqttMessage message = (MqttMessage) packet;
-        boolean isConnect = message instanceof MqttConnectMessage;
-        if (state == State.NEW && message instanceof MqttConnectMessage first && !artemis.rejects(first)) {
-            state = State.ADMITTING;
-            speaksMqtt5 = Connects.isMqtt5(first);
-            idIsAssigned = first.payload().clientIdentifier().isEmpty();
-            connect = idIsAssigned ? Connects.withNewId(first) : first;
-            Connects.flaw(first).ifPresentOrElse(this::refuse, () -> then(store.arrive(), this::checkUser));
-        } else if (state == State.ADMITTING && !isConnect) {
-            held.add(message);
-        } else if ((state == State.CONNECTING || state == State.OPEN) && !isConnect) {
-            artemis.read(message);
+    public void channelRead(ChannelHandlerContext unused, Object bytes) {
+        try {
+            held.read((ByteBuf) bytes, this::onPacket);
+        } catch (IOException e) {
+            held.discard();
+            onBacklogLost(e);
+        }
+    }
+
+    private void onBacklogLost(Throwable cause) {
+        store.noteUnavailable(new IOException("what a client sent before its CONNACK cannot be kept: " + cause));
+        if (state == State.ADMITTING) {
+            closeWith(Refusal.UNAVAILABLE.answer(speaksMqtt5));
         } else {
-            // The protocol allows exactly one CONNECT, and nothing before it.
-            ReferenceCountUtil.release(message);
             close();
         }
     }
 
-    @Override
-    public void channelReadComplete(ChannelHandlerContext unused) {
-        held.onRead();
-        context().fireChannelReadComplete();
+    private void onPacket(MqttMessage message) {
+        boolean isConnect = message instanceof MqttConnectMessage;
+        if (state == State.NEW && message instanceof MqttConnectMessage first && !artemis.rejects(first)) {
+            state = State.ADMITTING;
+            held.begin(first.fixedHeader().remainingLength());
+            speaksMqtt5 = Connects.isMqtt5(first);
+            idIsAssigned = first.payload().clientIdentifier().isEmpty();
+            sessionLasts = !idIsAssigned && Connects.sessionLasts(first);
+            connect = idIsAssigned ? Connects.withNewId(first) : first;
+            Connects.flaw(first).ifPresentOrElse(this::refuse, () -> then(store.arrive(), this::checkUser));
+        } else if (state == State.ADMITTING && !isConnect) {
+            held.add(message);
+        } else if ((state == State.CONNECTING || state == State.OPEN || replays) && !isConnect) {
+            (resends == null ? Optional.of(message) : resends.filter(message)).ifPresent(artemis::read);
+        } else {
+            // The protocol allows exactly one CONNECT, and nothing before it.
+            ReferenceCountUtil.release(message);
+            held.discard();
+            close();
+        }
     }
 
     /** Goes on with the admission on the connection's thread, unless it has ended meanwhile. */
@@ -212,17 +236,27 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
     }
 
     private void passOnAt(CompletableFuture<?> turn) {
-        then(turn, unused -> then(ticket.await(Intake.Step.SESSION), place -> passOn()));
+        then(turn, unused -> then(held.turnToReplay(), mayReplay -> awaitSession()));
+    }
+
+    private void awaitSession() {
+        then(ticket.await(Intake.Step.SESSION), place -> passOn());
     }
 
     private void passOn() {
         state = State.CONNECTING;
         artemis.connect(connect(), idIsAssigned);
         connect = null;
-        held.drainTo(artemis::read);
-        if (closed) {
-            end();
-        }
+        resends = sessionLasts && (onlyDelivers || !isOpen()) ? new Resends() : null;
+        replays = true;
+        var unused = held.replay(this::onPacket, artemis::isBusy).whenComplete((done, error) -> {
+            replays = false;
+            if (error != null) {
+                onBacklogLost(error);
+            } else if (closed) {
+                end();
+            }
+        });
     }
 
     @Override
@@ -265,7 +299,7 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
             return CompletableFuture.completedFuture(false);
         }
         return CompletableFuture.completedFuture(held)
-                .thenComposeAsync(HeldPackets::catchUp, context().executor())
+                .thenComposeAsync(HeldPackets::poll, context().executor())
                 .thenApply(caughtUp -> isOpen());
     }
 
@@ -311,10 +345,10 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
     @Override
     public void channelInactive(ChannelHandlerContext unused) {
         closed = true;
-        if (state != State.ADMITTING || held.isEmpty()) {
-            end();
-        } else {
+        if (replays || (state == State.ADMITTING && !held.isEmpty())) {
             endWithTheThread();
+        } else {
+            end();
         }
     }
 
@@ -331,7 +365,7 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
     private void end() {
         if (state != State.OVER) {
             state = State.OVER;
-            held.drainTo(ReferenceCountUtil::release);
+            held.discard();
             var unused = artemis.hangUp(failure).whenComplete((done, error) -> {
                 ticket.leave();
                 ended.complete(true);

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.mqtt.MqttDecoder;
 import java.io.Serializable;
 import java.util.Map;
 import java.util.Objects;
@@ -131,9 +132,9 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             connection.getTransportConnection().close();
         } else {
             ArtemisSide side = new ArtemisSide(server, Objects.requireNonNull(limits), mqtt, artemis);
-            Turnstile turnstile = new Turnstile(
-                    open, side, open.ids, new HeldPackets(artemis.channel(), open.backlogs), open.intake.newTicket());
-            artemis.pipeline().addBefore(artemis.name(), "twinlog", turnstile);
+            HeldPackets held = new HeldPackets(artemis.channel(), open.backlogs, side.mostPacketBytes());
+            Turnstile turnstile = new Turnstile(open, side, open.ids, held, open.intake.newTicket());
+            artemis.pipeline().replace(MqttDecoder.class, "twinlog", turnstile);
         }
     }
 

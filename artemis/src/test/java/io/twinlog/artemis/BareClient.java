@@ -1,11 +1,14 @@
 package io.twinlog.artemis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.mqtt.MqttConnAckMessage;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
 import io.netty.handler.codec.mqtt.MqttMessage;
@@ -32,6 +35,21 @@ final class BareClient implements AutoCloseable {
         socket.setSoTimeout(60_000);
     }
 
+    /** It tries again for want of Twinlog, as a real device does. */
+    static BareClient admitted(int port, MqttMessage connect) throws IOException {
+        while (true) {
+            BareClient client = new BareClient(port);
+            int answer = client.send(connect).answer();
+            if (answer == 0) {
+                return client;
+            }
+            client.close();
+            assertThat(answer)
+                    .as("the CONNACK")
+                    .isEqualTo(MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE.byteValue());
+        }
+    }
+
     static MqttMessage message(String topic, String text) {
         return MqttMessageBuilders.publish()
                 .topicName(topic)
@@ -43,13 +61,21 @@ final class BareClient implements AutoCloseable {
 
     /** In one write. */
     BareClient send(MqttMessage... packets) throws IOException {
+        socket.getOutputStream().write(encode(codec, packets));
+        return this;
+    }
+
+    static byte[] bytesOf(MqttMessage... packets) {
+        return encode(new EmbeddedChannel(MqttEncoder.INSTANCE), packets);
+    }
+
+    private static byte[] encode(EmbeddedChannel codec, MqttMessage... packets) {
         codec.writeOutbound((Object[]) packets);
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         for (ByteBuf part; (part = codec.readOutbound()) != null; part.release()) {
-            part.readBytes(bytes, part.readableBytes());
+            bytes.writeBytes(ByteBufUtil.getBytes(part));
         }
-        socket.getOutputStream().write(bytes.toByteArray());
-        return this;
+        return bytes.toByteArray();
     }
 
     /** Empty if the connection closes first. */
@@ -103,9 +129,10 @@ final class BareClient implements AutoCloseable {
     }
 
     String receive() throws IOException {
-        return ((MqttPublishMessage) next(MqttMessageType.PUBLISH).orElseThrow())
-                .payload()
-                .toString(UTF_8);
+        var message = (MqttPublishMessage) next(MqttMessageType.PUBLISH).orElseThrow();
+        String text = message.payload().toString(UTF_8);
+        message.release();
+        return text;
     }
 
     boolean isLive() {

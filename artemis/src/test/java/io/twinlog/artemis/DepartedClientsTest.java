@@ -1,0 +1,221 @@
+package io.twinlog.artemis;
+
+import static io.twinlog.client.Columns.with;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders.ConnectBuilder;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders.PublishBuilder;
+import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import io.twinlog.client.Twinlog;
+import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.Waiting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Clients of a real broker that close before their CONNACK. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DepartedClientsTest {
+    /** The SHA-256 of "secret". */
+    private static final String KEY_HASH = "2bb80d537b1da3e38bd30361aa855686bde0eacd7162fef6a25fe97bf527a25b";
+
+    private static final MqttMessage RELEASE = new MqttMessage(
+            new MqttFixedHeader(MqttMessageType.PUBREL, false, MqttQoS.AT_LEAST_ONCE, false, 0),
+            MqttMessageIdVariableHeader.from(7));
+
+    private static LocalCluster cluster;
+    private static Twinlog db;
+    private static BrokerProcess broker;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws IOException {
+        cluster = BrokerProcess.startTwinlog(folder.resolve("cluster"), 1);
+        db = Twinlog.options(cluster.seatAddresses())
+                .timeout(Duration.ofMinutes(1))
+                .connect();
+        broker = new BrokerProcess(folder, "only", String.join(",", cluster.seatAddresses()))
+                .awaitLog("Twinlog admits")
+                .awaitLog("The broker has started");
+        db.put(
+                "mqtt_users",
+                with("name", "ada")
+                        .and("keyHash", KEY_HASH)
+                        .and("enabled", true)
+                        .and("roles", "devices"));
+    }
+
+    @AfterAll
+    static void stop() {
+        broker.close();
+        db.close();
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"MQTT_3_1_1,true", "MQTT_3_1_1,false", "MQTT_5,true", "MQTT_5,false"})
+    void aMessageOfQos2IsDeliveredOnceThoughItsIdIsInUse(MqttVersion version, boolean sentBefore) throws Exception {
+        String id = version + "-" + sentBefore;
+        ConnectBuilder device = lasting(id).protocolVersion(version);
+        try (BareClient reader = readerOf(id);
+                BareClient old = admitted(device)) {
+            if (sentBefore) {
+                assertThat(old.send(once(id).build()).next(MqttMessageType.PUBREC))
+                        .isPresent();
+                assertThat(reader.receive()).isEqualTo("once");
+            }
+            sendAndLeave(device.build(), once(id).build(), BareClient.message(id, "left"));
+            assertThat(reader.receive()).isEqualTo("left");
+
+            try (BareClient next = admitted(device)) {
+                exchange(next, id);
+                assertThat(next.publish(id, "end")).isTrue();
+            }
+            if (!sentBefore) {
+                assertThat(reader.receive()).isEqualTo("once");
+            }
+            assertThat(reader.receive()).isEqualTo("end");
+        }
+    }
+
+    /** The broker sees a connection late if it was paused, and the device went on elsewhere. */
+    @ParameterizedTest
+    @CsvSource({"MQTT_3_1_1,false", "MQTT_5,true"})
+    void aCopyThatIsReadAfterItsExchangeHasEndedIsNotDelivered(MqttVersion version, boolean cleanStart)
+            throws Exception {
+        String id = "late-" + version;
+        try (BareClient reader = readerOf(id)) {
+            try (BareClient next = admitted(lasting(id).protocolVersion(version))) {
+                exchange(next, id);
+            }
+            assertThat(Waiting.until(
+                            () -> db.get("mqtt_clients", with("id", id)).isEmpty(), Duration.ofMinutes(1)))
+                    .isTrue();
+            sendAndLeave(
+                    lasting(id)
+                            .protocolVersion(version)
+                            .cleanSession(cleanStart)
+                            .build(),
+                    once(id).build(),
+                    BareClient.message(id, "end"));
+            assertThat(reader.receive()).isEqualTo("once");
+            assertThat(reader.receive()).isEqualTo("end");
+        }
+    }
+
+    @Test
+    void aMessageOfQos2ThatWillNotBeSentAgainIsDelivered() throws Exception {
+        try (BareClient reader = readerOf("clean");
+                BareClient owner = admitted(as("clean"))) {
+            sendAndLeave(as("clean").build(), once("clean").build());
+            assertThat(reader.receive()).isEqualTo("once");
+            assertThat(owner.isLive()).isTrue();
+        }
+    }
+
+    @Test
+    void aMessageThatIsLeftOutStillSetsItsTopicAlias() throws Exception {
+        MqttProperties alias = property(MqttPropertyType.TOPIC_ALIAS, 1);
+        try (BareClient reader = readerOf("aliased")) {
+            sendAndLeave(
+                    lasting("aliased").protocolVersion(MqttVersion.MQTT_5).build(),
+                    once("aliased").properties(alias).build(),
+                    once("").properties(alias)
+                            .qos(MqttQoS.AT_MOST_ONCE)
+                            .payload(Unpooled.copiedBuffer("next", UTF_8))
+                            .build());
+            assertThat(reader.receive()).isEqualTo("next");
+        }
+    }
+
+    @Test
+    void aBacklogThatOverflowsTheMemoryIsDeliveredInOrder() throws Exception {
+        String padding = " ".repeat(8000);
+        long count = BacklogRoom.MEMORY_BYTES * 5 / 4 / padding.length();
+        try (BareClient reader = readerOf("long");
+                BareClient device = new BareClient(broker.port)) {
+            FutureTask<Integer> answer = new FutureTask<>(() -> {
+                device.send(as("long").build(), BareClient.message("long", 0 + padding));
+                for (int i = 1; i < count; i++) {
+                    device.send(BareClient.message("long", i + padding));
+                }
+                return device.answer();
+            });
+            new Thread(answer).start();
+            for (int i = 0; i < count; i++) {
+                assertThat(reader.receive()).isEqualTo(i + padding);
+            }
+            assertThat(answer.get()).isZero();
+            assertThat(device.isLive()).isTrue();
+        }
+    }
+
+    private static void exchange(BareClient device, String topic) throws IOException {
+        assertThat(device.send(once(topic).build()).next(MqttMessageType.PUBREC))
+                .isPresent();
+        assertThat(device.send(RELEASE).next(MqttMessageType.PUBCOMP)).isPresent();
+    }
+
+    private static PublishBuilder once(String topic) {
+        return MqttMessageBuilders.publish()
+                .topicName(topic)
+                .qos(MqttQoS.EXACTLY_ONCE)
+                .messageId(7)
+                .payload(Unpooled.copiedBuffer("once", UTF_8));
+    }
+
+    private static ConnectBuilder as(String clientId) {
+        return MqttMessageBuilders.connect()
+                .username("ada")
+                .password("secret".getBytes(UTF_8))
+                .clientId(clientId)
+                .cleanSession(true);
+    }
+
+    private static ConnectBuilder lasting(String clientId) {
+        return as(clientId).cleanSession(false).properties(property(MqttPropertyType.SESSION_EXPIRY_INTERVAL, 3600));
+    }
+
+    private static MqttProperties property(MqttPropertyType type, int value) {
+        MqttProperties properties = new MqttProperties();
+        properties.add(new MqttProperties.IntegerProperty(type.value(), value));
+        return properties;
+    }
+
+    private static BareClient readerOf(String topic) throws IOException {
+        BareClient reader = admitted(as("reader-" + topic));
+        assertThat(reader.subscribe(topic)).isTrue();
+        return reader;
+    }
+
+    private static BareClient admitted(ConnectBuilder connect) throws IOException {
+        return BareClient.admitted(broker.port, connect.build());
+    }
+
+    /** The broker is paused, so the close has arrived when it reads the CONNECT. */
+    private static void sendAndLeave(MqttMessage... packets) throws Exception {
+        broker.signal("STOP");
+        try (BareClient device = new BareClient(broker.port)) {
+            device.send(packets);
+        } finally {
+            broker.signal("CONT");
+        }
+    }
+}
