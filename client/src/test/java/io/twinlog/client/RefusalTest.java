@@ -107,7 +107,6 @@ class RefusalTest extends ScriptedTest {
     }
 
     @Test
-    @KnownBug(journal = "a-new-client-keeps-to-the-seat-left-behind", failsWith = "the restored cluster's calls")
     void aNewClientFindsTheRestoredClusterThoughItsFirstAddressWasLeftBehind() {
         db.close();
         cluster.ofAnotherCluster.addAll(List.of(B, C));
@@ -118,6 +117,23 @@ class RefusalTest extends ScriptedTest {
         assertThat(failure(write(fresh)).code())
                 .as("the restored cluster's calls")
                 .isNotEqualTo(ErrorCode.INCOMPATIBLE);
+
+        cluster.elect(B);
+        var written = write(fresh);
+        cluster.nextCall().done(10);
+        cluster.pass(10);
+        assertThat(written).isCompleted();
+    }
+
+    @Test
+    void aNewClientTurnsToNoClusterAtAddressesThatItWasNotGiven() {
+        db.close();
+        cluster.ofAnotherCluster.addAll(List.of(B, C));
+        cluster.elect(B);
+        cluster.pass(10);
+        Twinlog fresh = cluster.connect(Twinlog.options(List.of(A)));
+        cluster.pass(30_000);
+        assertThat(failure(write(fresh)).code()).isEqualTo(ErrorCode.INCOMPATIBLE);
     }
 
     @Test

@@ -44,6 +44,15 @@ public final class Catalog {
         }
     }
 
+    /** For a client that turns to another cluster before it has had any answer. */
+    synchronized void clear() {
+        byId.clear();
+        dropped.clear();
+        droppedColumns = 0;
+        newest = Schema.EMPTY;
+        protocolVersion = 0;
+    }
+
     private void keepDropped(Table table) {
         byId.put(table.id(), table);
         dropped.add(table);

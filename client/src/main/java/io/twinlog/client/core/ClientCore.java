@@ -186,6 +186,11 @@ public final class ClientCore {
         }
         locator.tick(now);
         nodes.countStrangers(locator.manager() != null, now);
+        if (nodes.abandonIfOutnumbered(now)) {
+            catalog.clear();
+            epoch = 0;
+            nodes.connections().forEach(connection -> disconnect(connection, "its cluster has lost most seats", null));
+        }
         busy |= watches.tick(now);
         if (now >= earliestDeadline) {
             expire(now);
@@ -287,11 +292,15 @@ public final class ClientCore {
         @Override
         public void onReply(Connection connection, Reply reply) {
             if (reply instanceof Reply.Done done) {
+                nodes.bind();
                 sawEpoch(done.epoch());
                 if (!localCalls.onDone(done) && !watches.onDone(done) && connection == locator.manager()) {
                     session.onDone(done, connection);
                 }
             } else if (reply instanceof Reply.Failed failed) {
+                if (!failed.code().retryable()) {
+                    nodes.bind();
+                }
                 sawEpoch(failed.epoch());
                 if (!localCalls.onFailed(failed) && !watches.onFailed(failed) && connection == locator.manager()) {
                     if (failed.code() == ErrorCode.TIMED_OUT) {
@@ -334,6 +343,7 @@ public final class ClientCore {
                 Reply.Rejected rejection = OldNodes.explain(rejected);
                 disconnect(connection, rejection.message(), rejection);
             } else if (reply instanceof Reply.Attached attached) {
+                nodes.bind();
                 sawEpoch(attached.session().epoch());
                 if (locator.onAttached(connection, attached)) {
                     transactions.onFailover();

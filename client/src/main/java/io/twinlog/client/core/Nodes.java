@@ -27,6 +27,12 @@ final class Nodes {
     private final List<Node> detours = new ArrayList<>();
     private volatile List<String> seats = List.of();
     private long clusterId;
+    /** Whether that cluster has served this client, which can then never turn to another. */
+    private boolean bound;
+    /** A cluster that was given up before that, and whose nodes are passed over for a while. */
+    private long abandonedId;
+
+    private long abandonedAt;
     /** Since when there has been no lock manager, and most seats have been strangers. */
     private long outnumberedSince = Timing.NEVER;
     /** The refusal of one of those, once that has lasted. */
@@ -155,6 +161,9 @@ final class Nodes {
         if (founded && clusterId != 0 && welcome.clusterId() != clusterId) {
             return new Reply.Rejected(ErrorCode.INCOMPATIBLE, "it belongs to another cluster");
         }
+        if (founded && welcome.clusterId() == abandonedId && timing.now() - abandonedAt < Timing.SUPPLANTED) {
+            return new Reply.Rejected(ErrorCode.UNAVAILABLE, "most of its seats belong to another cluster");
+        }
         connection.node.rejection = null;
         connection.node.problem = founded ? null : "it has not yet founded or joined a cluster";
         if (founded) {
@@ -202,6 +211,31 @@ final class Nodes {
                 : seats.stream().map(this::at).filter(this::isStranger).toList();
         outnumberedSince = 2 * strangers.size() > seats.size() ? Math.min(outnumberedSince, now) : Timing.NEVER;
         supplanted = now - outnumberedSince >= Timing.SUPPLANTED ? refusalOf(strangers.get(0)) : null;
+    }
+
+    void bind() {
+        bound = true;
+    }
+
+    /**
+     * The first welcome may have come from a seat that a restore left behind. If so, this starts again from the addresses that
+     * the application gave, and returns true. The caller must then drop its connections, and all that they told it.
+     */
+    boolean abandonIfOutnumbered(long now) {
+        if (bound
+                || outnumberedSince == Timing.NEVER
+                || byAddress.values().stream().noneMatch(node -> node.given && isStranger(node))) {
+            return false;
+        }
+        abandonedId = clusterId;
+        abandonedAt = now;
+        clusterId = 0;
+        seats = List.of();
+        outnumberedSince = Timing.NEVER;
+        supplanted = null;
+        byAddress.values().removeIf(node -> !node.given && node.connection == null);
+        byAddress.values().forEach(node -> node.rejection = null);
+        return true;
     }
 
     private boolean isStranger(Node node) {
