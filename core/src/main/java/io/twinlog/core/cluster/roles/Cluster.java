@@ -27,7 +27,6 @@ import io.twinlog.core.cluster.messages.PeerMessage.Order;
 import io.twinlog.core.cluster.messages.PeerMessage.Pull;
 import io.twinlog.core.cluster.messages.Report;
 import io.twinlog.core.cluster.messages.UnreadableEntryException;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.LifelineEnd;
 import io.twinlog.core.port.NodeLog;
@@ -109,10 +108,10 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     /**
      * The id that clients are told, and hold the cluster to. It is zero at first, while the charter may
-     * be on one disk alone, and be lost with it.
+     * be on one disk alone, and be lost with it, and while the cluster may be one of an older release.
      */
     public long clusterId() {
-        return context.founded() ? context.clusterId() : 0;
+        return context.founded() && context.levels.isLive() ? context.clusterId() : 0;
     }
 
     /** Grows with each new epoch and each change of the seats. */
@@ -229,8 +228,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     private boolean hasBegunEraSince(long epoch) {
         return context.roster().epoch().number() > epoch
-                && context.roster().epoch().cause().equals(Steward.CAUSE_OF_AN_ERA)
-                && featureLevel() >= FeatureLevel.RELEASE_0_5;
+                && context.roster().epoch().cause().equals(Steward.CAUSE_OF_AN_ERA);
     }
 
     /** Tells a seat that was removed from a name that is mistyped, as far as this node remembers. */
@@ -418,14 +416,14 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         PeerCodec.Envelope envelope;
         try {
             envelope = PeerCodec.decode(new ByteSource(bytes, 0, length), context.levels.highest());
+            if (!admits(envelope) || !context.levels.admits(envelope)) {
+                return;
+            }
         } catch (MalformedException malformed) {
             if (PeerCodec.levelOf(bytes) > context.levels.highest()) {
                 context.levels.noteUnreadable(PeerCodec.levelOf(bytes));
             }
             warn("Dropped a message from another node: " + malformed.getMessage());
-            return;
-        }
-        if (!admits(envelope)) {
             return;
         }
         if (envelope.clusterId() != 0 && envelope.clusterId() == context.clusterId()) {
