@@ -47,6 +47,31 @@ The first byte of a message may still be 1, because a node of 0.3.0 sends that u
 A backup used to carry no level, so a node that was held at a lower one would start on it. The level is now in its first line, and `restore` puts it in the folder's mark.
 A backup of level 2 keeps the old first line, so that a cluster which is held at that level can still go back to 0.3.0 with it.
 
+## Dropping levels 2 and 3
+
+Six known bugs of 0.5.0 needed a node, a client or a folder of 0.4.0, and three could not be mended while such a program ran. So 0.6 runs only at levels 4 and 5, and still opens the data of every release.
+
+Three facts of 0.5.0 shaped the design.
+
+- A process sends at level 2 until it has read its disk or heard its cluster. A low first byte therefore says nothing of its release. Its report or pull does, by the highest level that it can follow.
+- Meanwhile it offers clients only protocol 2, and refuses any other with the final code `incompatible`.
+- It adopts any level that it can follow from a single message, and never goes back.
+
+| option | why it lost, or won |
+| --- | --- |
+| Start every process at level 4 | One message would draw a node of 0.5.0 out of a running cluster of level 3, which may need it for its majority. The folder could not go back either |
+| Run at level 3 until the leader raises it | Every check of the level stays, and with them five seconds in which an era cannot begin |
+| Exchange only reports below level 4, and let any seat raise old folders | Chosen. With other seats, nothing is elected or applied below level 4, so the checks go |
+
+A seat raises its folder once it hears a majority, none of them has a leader, and it hears no older seat. If a seat is silent it waits 4.8 s first, since that one may be old and running.
+The rise needs no consensus, for the same reason as the leader's: it protects only availability. Until then the node tells clients no cluster id, so that a client of 0.5.0 does not take version 4 for the whole cluster's.
+One check stays: replaying a log below level 4 marks no lineage, so the folder stays as 0.4.0 knows it.
+
+The client had two options. It could offer version 2 and refuse a low welcome. But it sends reads and operators' orders behind its hello, so a node of 0.4.0 would carry out an order that the client then reports as refused.
+So it offers only version 4 and up, and reads the old node's versions from the text of the refusal, which cannot change any more. It retries version 2, and gives up on version 3.
+
+The simulator can no longer write old data by holding the level. `OldFolders` takes from a stopped node's folder what 0.4.0 did not store, and `scripts/test-upgrade` runs the real releases.
+
 ## The rules as built in 0.4.0
 
 ### The feature level

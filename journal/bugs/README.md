@@ -28,13 +28,13 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | Partly fixed |
 | [One fast clock made the next era lower](h3-one-fast-clock-lowers-the-next-era.md) | Partly fixed |
 | [One slow clock made versions fall after a restore](h3-one-slow-clock-after-a-restore.md) | Partly fixed |
-| [Two histories shared their terms and revisions](h4-two-histories-share-their-counters.md) | Partly fixed |
-| [After a power cut, a bad bit passed for a torn tail](h8-bad-bit-passes-for-a-torn-tail.md) | Partly fixed |
+| [Two histories shared their terms and revisions](h4-two-histories-share-their-counters.md) | Fixed |
+| [After a power cut, a bad bit passed for a torn tail](h8-bad-bit-passes-for-a-torn-tail.md) | Fixed |
 | [A machine from before the cluster grew serves alone](h10-folder-from-before-the-cluster-grew.md) | Partly fixed |
 | [Many transactions of 300 reads collapsed](n18-transactions-of-300-reads-collapse.md) | Partly fixed |
 | [One locked row held up the expiry of its table, or the sweep of its lease](t3-one-locked-row-stops-expiry.md) | Partly fixed |
 | [Disk rows expired more slowly than they were written](t4-disk-rows-expire-too-slowly.md) | Partly fixed |
-| [A keyed request's kept error quoted dropped values](x1-a-kept-error-quotes-dropped-values.md) | Partly fixed |
+| [A keyed request's kept error quoted dropped values](x1-a-kept-error-quotes-dropped-values.md) | Fixed |
 | [`revoke` reported success while a cut-off node honoured the token](x2-revoke-succeeds-past-a-cut-off-node.md) | Partly fixed |
 | [A stop that was forced by a second signal left a majority of folders trusted](a-second-signal-leaves-folders-trusted.md) | Partly fixed |
 | [A torn row that held a copy of a log passed for damage](a-stored-log-passes-for-damage.md) | Partly fixed |
@@ -45,7 +45,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Restored founders did not wait for a listed seat whose name they had once seen](restored-founders-pass-over-known-names.md) | Partly fixed |
 | [A move of a seat was done and not recorded](seat-move-is-not-recorded.md) | Partly fixed |
 | [Two histories from one snapshot gave their tables the same ids](two-histories-share-table-ids.md) | Partly fixed |
-| [At feature level 3, a node that missed its verdict served its wrong row](verdicts-are-missed-at-level-3.md) | Partly fixed |
+| [At feature level 3, a node that missed its verdict served its wrong row](verdicts-are-missed-at-level-3.md) | Fixed |
 | [A crowd of devices kept a busy broker working for those that had given up](b1-a-crowd-outwaits-its-own-connects.md) | Fixed |
 | [Connected clients lost messages while Twinlog was down](b1-connected-clients-depend-on-twinlog.md) | Fixed |
 | [Logins blocked the broker's threads](b1-logins-block-the-brokers-threads.md) | Fixed |

@@ -7,5 +7,5 @@
 - **Test.** `SyncMarkTest.aTornRowThatHoldsAnotherLogIsNoDamage`
 - **Cost.** 16 bytes for each flush.
 - **Its limit.** Records of 0.4.0 have no such note. Behind a torn one, any whole record counts as damage, since a bad bit in a length looks the same. The node is then rebuilt from the others, and nothing is lost.
-  `norIsItBehindAMarkOfRelease04` is expected to fail.
+  No node of 0.4.0 runs beside 0.6.0, so this concerns only the first start on such a folder. `norIsItBehindAMarkOfRelease04` is expected to fail.
 - **An option that lost.** A record with a bad length passes its checksum at its true length, and a torn one at none. But harm to both the length and the checksum would then pass for a torn tail, and lose commits.

@@ -19,11 +19,8 @@ The era is in the term because Raft already stores and spreads that. A field bes
 
 **Cost.** After `seats lost` ends a wait for rebooted disks, the epoch is a number of 13 digits. The status shows the term within its era, and the log shows all of it.
 
-An era [raises the level](h6-folders-from-before-level-4.md) if it must, so `seats lost` begins one during an upgrade too, once the running seats are upgraded.
-
-**What is left.** No era begins while a running seat cannot follow level 4. A node of 0.4.0 skips a roster whose revision jumps, and as the leader would not reset for an era, and its code cannot be changed.
-Upgraded nodes then take the next epoch from the clock, and [raise the schema's revision](epochs-after-secret-snapshots.md) to it, as `RestoredInAnUpgradeTest.aRunningClientForgetsTheSchemaThoughTheSeatsAreHeldToTheOldLevel` shows.
-That helps only if one of them leads. Terms and the roster's revision do not jump, and no token is held, since a node of 0.4.0 knows no hold and the cluster may go back to that release.
-`RevokedTokensTest.foldersThatArePutBackAtTheOldLevelReviveNoToken` is expected to fail.
+**Beside 0.4.0.** In 0.5.0 no era began while a running seat could not follow level 4, since a node of 0.4.0 skips a roster whose revision jumps. Revoked tokens could then come back.
+0.6.0 [runs no cluster below level 4](../feature-level.md#dropping-levels-2-and-3), so going on from old disks always begins an era.
+`RevokedTokensTest.foldersThatArePutBackAtTheOldLevelReviveNoToken` was expected to fail, and now passes on folders of level 3.
 
 If the lost history had begun an era of its own, [only the clocks](h3-one-slow-clock-after-a-restore.md) rank the two.

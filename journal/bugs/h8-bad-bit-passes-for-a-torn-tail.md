@@ -26,6 +26,6 @@ A mark may itself be of no use, so there are three more rules.
 
 The folders are equal byte for byte, and the count of flushes went with the machine's memory. So whatever reads the folder does the same in both. The first is a plain power cut, after which a majority of such disks must open, so the second opens too.
 Only other seats can tell, and the node asks them, as after any reboot. The commit is lost only if every seat that knows better is declared lost, and the cluster then begins an era. The first flush by this release ends the exposure.
-`behindAMarkOfRelease04ALogThatLostItsEndIsDamaged` is expected to fail.
+No node of 0.4.0 runs beside 0.6.0, so this concerns only the first start on such a folder. The guarantees state it as an assumption, and `behindAMarkOfRelease04ZerosAreATornTail` checks the first history.
 
 **Cost.** Each flush of the disk log is followed by a second, of one sector. Memory transactions do not wait for it. Opening the log reads its newest files once more. A bad bit in the mark costs a rebuild of the disk.

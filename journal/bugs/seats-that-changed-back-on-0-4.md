@@ -5,4 +5,5 @@
 - **Cause.** `Peer.changedSeatsWithout` needs a mark to see that the seats changed back, and changes below feature level 4 leave none. The rosters' revisions cannot tell, since an era makes them jump.
 - **An attempt that failed.** The seat followed an era that had taken over a log at least as long as its own commits. That ended this bug. But founders that ran on from snapshots from before the growth look just the same, and a seat with commits that they lacked then followed them too.
   Waiting loses nothing, so the change was left out. `SeatsChangedBackTest.seatsDoNotFollowFoundersThatRanOnFromBeforeTheGrowth` fails with it.
+- **Since 0.6.0** no cluster runs below level 4, so every new change of the seats leaves a mark. Only folders that 0.4.0 left in this state still wait.
 - **Test.** `SeatsChangedBackTest.aSeatThatMissedTheRemovalRejoinsAfterAnEra`, which is expected to fail.

@@ -6,7 +6,9 @@
 
 **Cause.** `Redaction` looked only at kept results.
 
-**Fix.** An error that may quote a row is kept with its program's tables, and how many columns each had lost. Once one has lost another, is dropped or may not be read, the message is withheld. The code stays. An error that a client of 0.4.0 has kept is not covered.
+**Fix.** An error that may quote a row is kept with its program's tables, and how many columns each had lost. Once one has lost another, is dropped or may not be read, the message is withheld. The code stays.
+Clients of 0.4.0 noted no tables, and are [refused since 0.6.0](../feature-level.md#dropping-levels-2-and-3) (`ProtocolVersionTest.aClientOlderThanRelease05IsRefusedAndToldWhy`). A record that one left before the upgrade, or in a backup, keeps its message for the rest of its five minutes.
+Withholding every error that names no tables was rejected, since the errors of `KeyedCall.callAsync` look the same and would lose their messages for good.
 
 **Test.** `KeyedCallTest.aKeptErrorQuotesNothingThatHasBeenDropped`.
 
