@@ -28,6 +28,7 @@ final class Admitting {
     private final Arguments arguments;
     private final Listener listener;
     private final boolean yields;
+    private final @Nullable Claimant claimant;
     private final Programs.Admit admit;
     private final long arrivedAt;
     private final long askedAt;
@@ -58,6 +59,7 @@ final class Admitting {
         this.arrivedAt = arrival.time;
         this.answerNanos = answerNanos;
         this.yields = yields;
+        this.claimant = arrival.claimant;
         this.admit = yields ? registry.programs.admitIfFree : registry.programs.admit;
         this.clientId = clientId;
         this.arguments = arguments.copy();
@@ -73,7 +75,7 @@ final class Admitting {
     }
 
     private void send() {
-        Registration registration = new Registration(registry, clientId, yields, listener, arguments);
+        Registration registration = new Registration(registry, clientId, yields, claimant, listener, arguments);
         TwinlogException end = registry.enrol(registration);
         if (end != null) {
             outcome.completeExceptionally(end);

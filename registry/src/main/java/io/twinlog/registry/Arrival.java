@@ -4,6 +4,7 @@ import io.twinlog.client.Arguments;
 import io.twinlog.protocol.Version;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The moment at which a device came. Its admission counts from then, so a slow broker does not displace its next connection. */
 public final class Arrival {
@@ -12,11 +13,30 @@ public final class Arrival {
     final Registry registry;
     final Version seen;
     final long time;
+    final @Nullable Claimant claimant;
 
     Arrival(Registry registry) {
+        this(registry, registry.seen, registry.threads.now(), null);
+    }
+
+    private Arrival(Registry registry, Version seen, long time, @Nullable Claimant claimant) {
         this.registry = registry;
-        this.seen = registry.seen;
-        this.time = registry.threads.now();
+        this.seen = seen;
+        this.time = time;
+        this.claimant = claimant;
+    }
+
+    /**
+     * The same arrival, for this user. Unless it is entitled to the ID, it treats another user's connection as {@link
+     * #admitIfFreeAsync} treats any.
+     *
+     * @throws IllegalStateException unless the registry keeps IDs {@linkplain Registry.Builder#byUser by user}
+     */
+    public Arrival as(Claimant user) {
+        if (!registry.programs.byUser) {
+            throw new IllegalStateException("only a registry that was opened with byUser() can admit as a user");
+        }
+        return new Arrival(registry, seen, time, user);
     }
 
     /**

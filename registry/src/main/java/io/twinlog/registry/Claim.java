@@ -8,7 +8,7 @@ public final class Claim {
     static final Claim INSTANCE = new Claim();
 
     /** Every program of a registry starts with the same arguments, in the order of {@link Registration#arguments}. */
-    private static final int OWN_ARGUMENTS = 6;
+    private static final int OWN_ARGUMENTS = 8;
 
     static final Expression SLOT = Terms.arg(3);
 
@@ -20,6 +20,12 @@ public final class Claim {
 
     /** The connection's {@link Rank}. It is given only when a row is put back. */
     static final Expression ADMITTED_AT = Terms.arg(5);
+
+    /** Null if the admission has no {@link Claimant}. */
+    static final Expression USER = Terms.arg(6);
+
+    /** The connection's {@link Rank} against those of other users. */
+    static final Expression USER_RANK = Terms.arg(7);
 
     private Claim() {}
 

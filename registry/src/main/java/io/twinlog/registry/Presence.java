@@ -8,6 +8,7 @@ import io.twinlog.client.TwinlogException;
 import io.twinlog.client.Watch;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
 import java.lang.System.Logger.Level;
@@ -88,10 +89,40 @@ final class Presence {
         watches = next;
         return create.apply(programs.clientsTable())
                 .thenCompose(created -> create.apply(programs.noticesTable()))
+                .thenCompose(created -> programs.byUser ? addUserColumns() : CompletableFuture.completedFuture(true))
                 // The first is only to hear of a drop.
                 .thenCompose(created -> next.add(programs.clients, event -> {}))
                 .thenCompose(watching -> next.add(programs.notices, this::onEvent))
                 .whenComplete((watching, error) -> next.onStarted(error == null));
+    }
+
+    /** A broker that may not change the table waits for somebody who may. */
+    private CompletableFuture<Boolean> addUserColumns() {
+        return db.tables().schemaAsync().thenCompose(schema -> {
+            if (schema.find(programs.clients).filter(Presence::hasUserColumns).isPresent()) {
+                return CompletableFuture.completedFuture(true);
+            }
+            return db.tables()
+                    .changeAsync(programs.clients, Programs.USER_COLUMNS)
+                    .thenApply(added -> true)
+                    .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                            isForbidden(error)
+                                    ? TwinlogException.of(
+                                            ErrorCode.NO_SUCH_COLUMN,
+                                            "this broker may not add the columns that it needs. Run: twinlog table change "
+                                                    + programs.clients + " --add user:string --add userRank:bytes")
+                                    : error));
+        });
+    }
+
+    private static boolean hasUserColumns(Table clients) {
+        return Programs.USER_COLUMNS.additions().stream()
+                .allMatch(added -> clients.definition().columns().contains(added.column()));
+    }
+
+    private static boolean isForbidden(Throwable error) {
+        return TwinlogException.unwrap(error) instanceof TwinlogException failure
+                && failure.code() == ErrorCode.FORBIDDEN;
     }
 
     private void onLease(Lease lease) {
@@ -152,8 +183,7 @@ final class Presence {
     /** Somebody else may create it. The watch then tells a missing table from revoked rights. */
     private CompletableFuture<?> createIfAllowed(TableDefinition table) {
         return db.tables().createAsync(table).thenApply(created -> true).exceptionallyCompose(error -> {
-            if (TwinlogException.unwrap(error) instanceof TwinlogException failure
-                    && failure.code() == ErrorCode.FORBIDDEN) {
+            if (isForbidden(error)) {
                 warnOnce(table);
                 return CompletableFuture.completedFuture(false);
             }
@@ -185,7 +215,9 @@ final class Presence {
     private synchronized boolean isFinal(TwinlogException failure) {
         if (!Trouble.isAboutToken(failure)) {
             noteAccepted();
-            return !Trouble.passes(failure) && failure.code() != ErrorCode.NO_SUCH_TABLE;
+            return !Trouble.passes(failure)
+                    && failure.code() != ErrorCode.NO_SUCH_TABLE
+                    && failure.code() != ErrorCode.NO_SUCH_COLUMN;
         }
         long now = db.threads().now();
         refusedSince = OptionalLong.of(refusedSince.orElse(now));

@@ -22,6 +22,7 @@ import io.twinlog.client.RowStep;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.program.Condition;
@@ -30,6 +31,7 @@ import io.twinlog.protocol.program.Program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 
 /**
  * A registry's two tables and its transactions.
@@ -55,11 +57,14 @@ final class Programs {
     /** The reason with which an admission is aborted if the owner may have come after it was sent. */
     static final String UNSEEN = "the client ID has an owner that this broker has not seen";
 
-    /** The reason with which an admission that wants a free ID is aborted. */
+    /** The reason with which an admission is aborted if it may not displace the owner. */
     static final String IN_USE = "the client ID is in use";
 
     /** The reason with which putting a row back is aborted if only {@link #overrule} may displace the owner. */
     static final String YIELDS = "a later connection has found the client ID free";
+
+    /** They are added to the table of clients, so that brokers which know it without them can still open it. */
+    static final TableChange USER_COLUMNS = TableChange.NONE.add("user", STRING).add("userRank", BYTES);
 
     private static final Expression NULL = value(Value.NULL);
 
@@ -80,15 +85,14 @@ final class Programs {
             Steps steps = new Steps();
             RowStep present = steps.get(clients, ID).quiet();
             Condition taken = all(present.found(), not(isOwn(present)));
-            Expression admittedAt = present.column("admittedAt");
-            Condition isAdmission = any(equal(admittedAt, NOT_YET_KNOWN), equal(admittedAt, NULL));
+            Condition isAdmission = byRank(present, (its, own) -> any(equal(its, NOT_YET_KNOWN), equal(its, NULL)));
             Runnable putBack = () -> {
                 steps.when(
-                        all(taken, any(isAdmission, compare(admittedAt, GE, Claim.ADMITTED_AT))),
+                        all(taken, any(isAdmission, byRank(present, (its, own) -> compare(its, GE, own)))),
                         () -> steps.abort(TAKEN));
                 if (!overrules) {
                     steps.when(
-                            all(taken, compare(admittedAt, LT, value(Rank.LOWEST_TO_DISPLACE))),
+                            all(taken, byRank(present, (its, own) -> compare(its, LT, value(Rank.LOWEST_TO_DISPLACE)))),
                             () -> steps.abort(YIELDS));
                 }
                 putAndQuestion.add(0, claim(steps, with("admittedAt", Claim.ADMITTED_AT)));
@@ -113,6 +117,7 @@ final class Programs {
 
     final String clients;
     final String notices;
+    final boolean byUser;
     final Admit admit;
     final Admit admitIfFree;
     final Restoration restore;
@@ -135,18 +140,25 @@ final class Programs {
     Programs(
             String name,
             String broker,
+            boolean byUser,
             BiConsumer<Steps, Claim> check,
             BiConsumer<Steps, Claim> rows,
             BiConsumer<Steps, Expression> cleanUp) {
         this.clients = name + "_clients";
         this.notices = name + "_takeovers";
         this.broker = broker;
+        this.byUser = byUser;
         this.cleanUp = cleanUp;
 
         Steps admission = new Steps();
         check.accept(admission, CLAIM);
         RowStep admitted = claim(admission, with("seen", Claim.SEEN).and("admittedAt", NOT_YET_KNOWN));
         admission.when(admitted.found(), () -> {
+            if (byUser) {
+                admission.when(
+                        all(isOfAnotherUser(admitted), equal(Claim.USER_RANK, value(Rank.LOWEST))),
+                        () -> admission.abort(IN_USE));
+            }
             admission.when(compare(admitted.column("since"), GE, Claim.SEEN), () -> admission.abort(UNSEEN));
             // Without this, each of many rivals would be new to all the others, and only one could win in each round.
             admission.when(
@@ -214,9 +226,9 @@ final class Programs {
         return steps.prepare();
     }
 
-    /** Whether one of the registry's own tables was dropped, which {@link Presence} mends. */
+    /** Whether one of the registry's own tables was dropped, or still lacks the {@link #USER_COLUMNS}. {@link Presence} mends both. */
     boolean lacksOwnTable(TwinlogException error) {
-        return error.code() == ErrorCode.NO_SUCH_TABLE
+        return (error.code() == ErrorCode.NO_SUCH_TABLE || (byUser && error.code() == ErrorCode.NO_SUCH_COLUMN))
                 && (error.detail().contains(clients) || error.detail().contains(notices));
     }
 
@@ -232,7 +244,25 @@ final class Programs {
         Columns row = ID.and("broker", broker)
                 .and("connection", CLAIM.connection())
                 .and("since", Expression.Context.POSITION);
-        return steps.put(clients, row.and(order)).lease(CLAIM.lease());
+        Columns user = byUser ? with("user", Claim.USER).and("userRank", Claim.USER_RANK) : Columns.NONE;
+        return steps.put(clients, row.and(order).and(user)).lease(CLAIM.lease());
+    }
+
+    /** Tests the row's rank and that of the connection that comes back, taking the two that count between them. */
+    private Condition byRank(RowStep client, BiFunction<Expression, Expression, Condition> test) {
+        Condition withinAUser = test.apply(client.column("admittedAt"), Claim.ADMITTED_AT);
+        if (!byUser) {
+            return withinAUser;
+        }
+        return any(
+                all(isOfAnotherUser(client), test.apply(client.column("userRank"), Claim.USER_RANK)),
+                all(not(isOfAnotherUser(client)), withinAUser));
+    }
+
+    /** An admission with no user, as by a broker of release 0.5, is of nobody else. */
+    private static Condition isOfAnotherUser(RowStep client) {
+        Expression user = client.column("user");
+        return not(any(equal(user, Claim.USER), equal(user, NULL), equal(Claim.USER, NULL)));
     }
 
     private void displace(Steps steps, RowStep loser) {

@@ -9,6 +9,9 @@ import java.nio.ByteBuffer;
  *
  * <p>A connection that may displace ranks by its admission's version. One that wanted only a free ID ranks below all of those, and
  * below the earlier ones of its kind, since it would have been refused if their rows had been there.
+ *
+ * <p>Between connections of two users the row's {@code userRank} decides instead. There, one that is not {@linkplain
+ * Claimant#isEntitled entitled} to the ID counts as one that wanted only a free ID.
  */
 final class Rank {
     /** For the row of an admission, which cannot know its version. It holds the room for it. Release 0.4 writes null. */
@@ -23,6 +26,10 @@ final class Rank {
     static final Value LOWEST_TO_DISPLACE = Value.of(new Version(1, 0).toBytes());
 
     private Rank() {}
+
+    static Value ofAdmission(boolean yields) {
+        return yields ? LOWEST : NOT_YET_KNOWN;
+    }
 
     static Value of(Version admittedAt, boolean yields) {
         return Value.of(

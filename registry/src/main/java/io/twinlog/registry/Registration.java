@@ -34,6 +34,7 @@ public final class Registration {
     /** Whether it wanted its ID only if that was free. */
     private final boolean yields;
 
+    private final @Nullable Claimant claimant;
     private final Listener listener;
     /** The caller's, if putting its rows back needs them. */
     private final @Nullable Arguments kept;
@@ -77,10 +78,17 @@ public final class Registration {
     private boolean rowsAreGone;
     private @Nullable CompletableFuture<Boolean> gone;
 
-    Registration(Registry registry, String clientId, boolean yields, Listener listener, Arguments arguments) {
+    Registration(
+            Registry registry,
+            String clientId,
+            boolean yields,
+            @Nullable Claimant claimant,
+            Listener listener,
+            Arguments arguments) {
         this.registry = registry;
         this.clientId = clientId;
         this.yields = yields;
+        this.claimant = claimant;
         this.listener = listener;
         this.kept = registry.keepsArguments ? arguments : null;
         this.term = registry.term();
@@ -150,7 +158,15 @@ public final class Registration {
                 .add(during.lease)
                 .add(number % Programs.SLOTS + (leavesCleanUp ? Programs.SLOTS : 0))
                 .add(seen)
-                .add(beganByOrAdmittedAt);
+                .add(beganByOrAdmittedAt)
+                .add(claimant == null ? Value.NULL : Value.of(claimant.user()))
+                .add(claimant == null ? Value.NULL : rank(yields || !claimant.isEntitled()));
+    }
+
+    private Value rank(boolean yielding) {
+        return state == State.ADMITTING
+                ? Rank.ofAdmission(yielding)
+                : Rank.of(new Version(admittedInEpoch, admittedAtPosition), yielding);
     }
 
     /** From now on a connection that it displaces must clean up after itself. Returns whether that is a change. */
@@ -288,8 +304,7 @@ public final class Registration {
         mayOutliveTakeover = true;
         Term during = registry.term();
         Value position = Value.of(admittedInEpoch == during.lease.epoch() ? admittedAtPosition : 0);
-        Version admittedAt = new Version(admittedInEpoch, admittedAtPosition);
-        Arguments arguments = arguments(during, position, Rank.of(admittedAt, yields));
+        Arguments arguments = arguments(during, position, rank(yields));
         Programs.Restoration restoration = restorationIn(during);
         during.db.run(restoration.program, kept == null ? arguments : arguments.addAll(kept), (result, error) -> {
             noteWritable(error);

@@ -39,6 +39,7 @@ public final class Registry implements AutoCloseable {
         private BiConsumer<Steps, Claim> check = (steps, claim) -> {};
         private @Nullable BiConsumer<Steps, Claim> rows;
         private BiConsumer<Steps, Expression> cleanUp = (steps, connection) -> {};
+        private boolean byUser;
 
         private Builder(Twinlog db, String broker) {
             this.db = db;
@@ -75,6 +76,16 @@ public final class Registry implements AutoCloseable {
         /** Steps that delete a connection's own rows, given its ID. They run in its release, or in its takeover. */
         public Builder cleanUp(BiConsumer<Steps, Expression> steps) {
             cleanUp = steps;
+            return this;
+        }
+
+        /**
+         * Keeps each live ID for the user that was {@linkplain Arrival#as admitted with it}. This adds two columns to the table of
+         * clients. It is off by default because only the broker knows its users, so turn it on if it has any. See
+         * journal/broker-users.md.
+         */
+        public Builder byUser() {
+            byUser = true;
             return this;
         }
 
@@ -115,7 +126,7 @@ public final class Registry implements AutoCloseable {
         threads = db.threads();
         keepsArguments = builder.rows != null;
         BiConsumer<Steps, Claim> rows = builder.rows != null ? builder.rows : (steps, claim) -> {};
-        programs = new Programs(builder.name, builder.broker, builder.check, rows, builder.cleanUp);
+        programs = new Programs(builder.name, builder.broker, builder.byUser, builder.check, rows, builder.cleanUp);
         repairs = new Repairs(threads);
         timeoutNanos = db.timeout().toNanos();
         presence = new Presence(db, programs, builder.broker, new PresenceEvents());
