@@ -4,6 +4,7 @@ import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPart;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPull;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Store;
@@ -40,6 +41,7 @@ final class CheckpointFetch {
         this.id = context.newId();
         this.installation = context.ports.tableStore().install();
         this.repeatAt = context.now() + context.pace.patience();
+        Coverage.DISK_COPY_BEGUN.mark();
         LOG.info("Fetching the disk tables from {}", source.seat);
     }
 

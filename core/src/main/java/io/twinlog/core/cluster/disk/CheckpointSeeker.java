@@ -6,6 +6,7 @@ import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.DiskPhase;
 import io.twinlog.core.cluster.messages.PeerMessage.BadCheckpoint;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPart;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Raft;
@@ -45,6 +46,7 @@ final class CheckpointSeeker {
     /** Returns when it next has work. */
     long poll(Raft raft, Consumer<CheckpointFetch> onComplete) {
         if (fetch != null && fetch.failed()) {
+            Coverage.DISK_COPY_SOURCE_FAILED.mark();
             LOG.debug("A checkpoint's source failed");
             suspects.add(fetch.source());
             abandon();

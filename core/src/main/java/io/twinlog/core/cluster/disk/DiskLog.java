@@ -3,6 +3,7 @@ package io.twinlog.core.cluster.disk;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.messages.RaftCodec;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.WriteBatch;
@@ -135,6 +136,7 @@ final class DiskLog implements LogStorage {
                 new ByteSink(Long.BYTES).writeLong(commitIndex.getAsLong()).toByteArray());
         if (!entries.isEmpty()) {
             if (entries.getFirst().index() <= storedLastIndex) {
+                Coverage.DISK_TAIL_REPLACED.mark();
                 LOG.debug("Replacing an uncommitted tail of the disk log");
                 batch.deleteRange(LogKeys.entry(entries.getFirst().index()), LogKeys.ENTRIES_END);
             }

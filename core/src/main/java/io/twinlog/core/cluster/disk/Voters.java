@@ -6,6 +6,7 @@ import io.twinlog.core.cluster.membership.Group;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.Roster;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
@@ -92,6 +93,7 @@ public final class Voters {
                         .orElse(Roster.dead(seat)))
                 .toList());
         if (!next.voters().equals(current) && next.hasQuorum(answering) && raft.changeVoters(next.voters())) {
+            Coverage.VOTERS_CHANGED.mark();
             LOG.info("The {} log's voters change to {}", group.name(), next.voters());
         }
     }

@@ -2,6 +2,7 @@ package io.twinlog.core.cluster.disk;
 
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Peer;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.NodeLog;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -45,6 +46,7 @@ final class WriteFailure {
         if (lasts()) {
             return;
         }
+        Coverage.DISK_WRITE_FAILED.mark();
         LOG.error("A write to the disk failed, so this node stores nothing until the disk takes writes: {}", refusal);
         detail = refusal;
         mended = false;
@@ -74,6 +76,7 @@ final class WriteFailure {
                     probeAt = context.now() + context.pace.patience();
                     mended = Math.min(log, tables) >= ROOM_TO_RECOVER_BYTES;
                     if (mended() && rightTime.getAsBoolean()) {
+                        Coverage.DISK_REOPENED.mark();
                         LOG.info("The disk takes writes again, so this node reopens its files");
                         end();
                         recover.run();

@@ -6,6 +6,7 @@ import io.twinlog.core.cluster.messages.PeerMessage.Part;
 import io.twinlog.core.cluster.messages.PeerMessage.Place;
 import io.twinlog.core.cluster.messages.PeerMessage.Pulled;
 import io.twinlog.core.cluster.messages.PeerMessage.Stripe;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Entry;
 import java.time.Duration;
@@ -78,6 +79,7 @@ public final class MemoryFetch {
     public void onDeclined(Declined declined) {
         for (StripeFetch stripe : stripes) {
             if (stripe.isAnsweredBy(declined) && declined.gone()) {
+                Coverage.FETCH_FELL_OUT_OF_WINDOW.mark();
                 LOG.debug("The entries that a fetch needs have left the source's window");
                 stripes = List.of(new StripeFetch(context, Place.START_OF_COPY));
                 stripes.getFirst().turnTo(stripe.source);
@@ -138,6 +140,7 @@ public final class MemoryFetch {
                             new StripeFetch(context, new Place(place.after(), place.cursor(), new Stripe(n, count))))
                     .toList();
             stripes.getFirst().turnTo(whole.source);
+            Coverage.MEMORY_COPY_STRIPED.mark();
             LOG.debug("The copy goes on in {} stripes", count);
         }
     }
@@ -150,10 +153,12 @@ public final class MemoryFetch {
             }
             if (first) {
                 copyBegunAt = context.now();
+                Coverage.MEMORY_COPY_BEGUN.mark();
                 LOG.info("Copying the memory tables from {}", source());
             }
             tables.install(part, first, !copying());
             if (tables.whole()) {
+                Coverage.MEMORY_COPY_ENDED.mark();
                 LOG.info(
                         "Copied the memory tables in {} ms",
                         Duration.ofNanos(context.now() - copyBegunAt).toMillis());

@@ -7,6 +7,7 @@ import io.twinlog.core.cluster.membership.Group;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.Standing;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Position;
@@ -96,6 +97,7 @@ final class HandOvers {
                 .filter(_ -> own.diskHealthy() || electionCanFinish(disk.group.raft))
                 .ifPresent(successor -> {
                     trial = Position.START;
+                    Coverage.LEAD_HANDED_OVER.mark();
                     LOG.info("{} hands the lead to {}, because {}", context.name(), successor.seat, reason);
                     // A node that is stopping gives up both logs at once. That is safe because the others do not hand
                     // the memory log back to it.
@@ -118,6 +120,7 @@ final class HandOvers {
                 .max(Comparator.comparing((Peer peer) -> peer.standing().diskQuick())
                         .thenComparing(peer -> acknowledged(memory, peer.process())))
                 .ifPresent(successor -> {
+                    Coverage.LEAD_HANDED_OVER.mark();
                     LOG.warn("{} hands the lead to {}, because {}", context.name(), successor.seat, symptom.words);
                     begin(successor, disk, memory);
                     nextAttemptAt = context.now() + context.pace.patience();

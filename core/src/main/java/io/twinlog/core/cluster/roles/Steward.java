@@ -18,6 +18,7 @@ import io.twinlog.core.cluster.messages.PeerMessage.Order;
 import io.twinlog.core.cluster.messages.PeerMessage.OrderReply;
 import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.core.cluster.messages.Standing;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Configuration;
@@ -74,6 +75,7 @@ final class Steward {
         if (cause != null) {
             reset(disk, lowestEpochAfterLoss(disk, own), cause);
         } else if (roster.changing() && Voters.seated(disk.group, roster) && memorySeated(own)) {
+            Coverage.SEATS_CHANGE_ENDED.mark();
             LOG.info("The seats are now {}", Seat.names(roster.seats()));
             amend(disk, roster.finishChange());
         }
@@ -174,6 +176,7 @@ final class Steward {
         if (!next.hasMajority(works) || !next.hasMajority(works.and(flushedTrial(disk.group.raft)))) {
             return waiting(order, "a majority of the old seats, and of the new, must be up with working disks");
         }
+        Coverage.SEATS_CHANGE_BEGUN.mark();
         LOG.info("The seats change from {} to {}", current, wanted);
         amend(disk, next);
         return waiting(order, "the change has been proposed");
@@ -315,6 +318,7 @@ final class Steward {
             return null;
         }
         long number = Math.max(context.nextEpoch(), lowestEpoch);
+        Coverage.EPOCH_PROPOSED.mark();
         LOG.info("Proposing epoch {}, because {}", number, cause);
         Configuration voters = new Configuration(votersOf(roster.seats()), votersOf(roster.outgoing()));
         return roster.reset(new Epoch(number, voters, peers.wallMillis(), cause));

@@ -1,15 +1,18 @@
 package io.twinlog.simulation.world;
 
+import io.twinlog.core.port.Coverage;
 import java.io.PrintStream;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.helpers.MessageFormatter;
 
 /**
- * What one run logs. Lines are always counted by their pattern, which shows the paths that the run reached. A replay
- * also prints them, stamped with the simulated time and the process that wrote them.
+ * What one run logs, and the marks that it has reached. Tests go by the marks, so that log lines can be reworded. A replay
+ * prints the lines, stamped with the simulated time and the process that wrote them.
  */
 public final class Trace {
     private static final ThreadLocal<@Nullable Trace> CURRENT = new ThreadLocal<>();
@@ -18,9 +21,11 @@ public final class Trace {
         // The provider is not registered as a service, so that it never takes over the log of a real node.
         System.setProperty("slf4j.provider", TraceProvider.class.getName());
         System.setProperty("slf4j.internal.verbosity", "WARN");
+        Coverage.observe(mark -> Optional.ofNullable(current()).ifPresent(trace -> trace.mark(mark)));
     }
 
     private final Map<String, Integer> counts = new HashMap<>();
+    private final Map<Enum<?>, Integer> marks = new HashMap<>();
     private final @Nullable PrintStream out;
     private BiConsumer<String, String> listener = (_, _) -> {};
     private long time;
@@ -75,6 +80,19 @@ public final class Trace {
                     "%11s %-6s %s%n",
                     Time.format(time), speaker, MessageFormatter.basicArrayFormat(pattern, arguments));
         }
+    }
+
+    /** Takes a node's {@link Coverage} mark, or one of the simulator's own. */
+    public void mark(Enum<?> mark) {
+        marks.merge(mark, 1, Integer::sum);
+    }
+
+    public int count(Coverage mark) {
+        return marks.getOrDefault(mark, 0);
+    }
+
+    public Set<Enum<?>> marks() {
+        return marks.keySet();
     }
 
     /** How often each pattern was logged. */
