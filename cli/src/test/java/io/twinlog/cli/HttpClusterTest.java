@@ -1,5 +1,8 @@
 package io.twinlog.cli;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.UUID;
 import static io.twinlog.cli.Http.json;
 import static io.twinlog.client.Terms.value;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -131,6 +134,26 @@ class HttpClusterTest {
                     .isOne();
             assertThat(watch.limit(2).map(event -> event.at("/row/v").asInt())).containsExactly(1, 2);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"X-No-Key, 500", "Idempotency-Key, 503"})
+    void anUnknownOutcomeInvitesARepeatOnlyIfAKeyMakesThatSafe(String header, int status) {
+        http.send("PUT", "/v1/tables/unknown", TABLE.formatted("int64")).ok();
+        String put = PUT.formatted("unknown", 1);
+        Http.Reply reply;
+        // On a slow machine the lock manager may find itself alone before the request arrives, and refuse it.
+        do {
+            chooseAFollower();
+            Http warm = new Http(cluster.node(manager).http(), header, UUID.randomUUID().toString());
+            Http caller = new Http(cluster.node(manager).http(), header, UUID.randomUUID().toString());
+            warm.tx(put);
+            cluster.pause(follower, third);
+            reply = caller.tx(put);
+        } while (reply.body().at("/error/outcome").asText().equals("not_applied"));
+
+        assertThat(reply.body().at("/error/code").asText()).isEqualTo("unknown_outcome");
+        assertThat(reply.status()).isEqualTo(status);
     }
 
     @Test

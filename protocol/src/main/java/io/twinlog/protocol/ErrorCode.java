@@ -33,7 +33,8 @@ public enum ErrorCode {
     /** There is no lock manager, or this node cannot serve the read. The message says why. */
     UNAVAILABLE(503, true),
     ERASED(503, true),
-    UNKNOWN_OUTCOME(503, false),
+    /** Not 503, since proxies send such a request again by themselves. */
+    UNKNOWN_OUTCOME(500, false),
     UNAUTHENTICATED(401, false),
     FORBIDDEN(403, false),
     /** The other side belongs to another cluster, or speaks no protocol version that this side does. */

@@ -16,6 +16,7 @@ final class Caller {
     private final Deadline deadline;
     private final BooleanSupplier waits;
     private Gateways.@Nullable Gateway gateway;
+    private boolean keyed;
 
     Caller(Gateways gateways, HttpRequest head, long arrivedNanos, BooleanSupplier waits) {
         this.gateways = gateways;
@@ -35,6 +36,15 @@ final class Caller {
     /** Throws a {@link io.twinlog.protocol.Failure} unless the credential is good. */
     void authenticate() {
         gateways.authenticate(token);
+    }
+
+    void noteKeyed() {
+        keyed = true;
+    }
+
+    /** Whether the request has an idempotency key, and its route honours that. */
+    boolean isKeyed() {
+        return keyed;
     }
 
     Deadline deadline() {

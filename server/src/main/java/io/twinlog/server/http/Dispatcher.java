@@ -76,8 +76,10 @@ final class Dispatcher {
     CompletableFuture<Answer> dispatch(RequestCollector.Complete request, Caller caller) {
         unanswered.incrementAndGet();
         long arrivedNanos = request.arrivedNanos();
-        return route(request, caller).handle((routed, error) -> {
-            Answer answer = error == null ? routed : explain(error);
+        CompletableFuture<Answer> coming = route(request, caller);
+        boolean keyed = caller.isKeyed();
+        return coming.handle((routed, error) -> {
+            Answer answer = error == null ? routed : explain(error, keyed);
             unanswered.decrementAndGet();
             int status = answer instanceof Answer.Whole whole ? whole.status() : 200;
             latency.labelValues(Integer.toString(status))
@@ -101,15 +103,19 @@ final class Dispatcher {
         }
     }
 
-    /** An error that no node has put its epoch on arose here, so this node counts it and gives it its own. */
     Answer.Whole explain(Throwable error) {
+        return explain(error, false);
+    }
+
+    /** An error that no node has put its epoch on arose here, so this node counts it and gives it its own. */
+    private Answer.Whole explain(Throwable error, boolean keyed) {
         Throwable cause = TwinlogException.unwrap(error);
         Problem problem = Problem.of(cause).orElseGet(() -> problemOf(cause));
         if (problem.epoch() != 0) {
-            return refusal(problem, cause);
+            return refusal(problem, cause, keyed);
         }
         node.workplace().counters.countFailure(problem.code());
-        return refusal(problem.inEpoch(node.workplace().pong().epoch()), cause);
+        return refusal(problem.inEpoch(node.workplace().pong().epoch()), cause, keyed);
     }
 
     private static Problem problemOf(Throwable error) {
@@ -124,13 +130,14 @@ final class Dispatcher {
         };
     }
 
-    private static Answer.Whole refusal(Problem problem, Throwable cause) {
+    private static Answer.Whole refusal(Problem problem, Throwable cause, boolean keyed) {
         if (cause instanceof Router.NoRoute missing) {
             return missing.allowed.isEmpty()
                     ? Answer.json(404, problem.json())
                     : Answer.json(405, problem.json()).withHeader("allow", missing.allowed);
         }
-        Answer.Whole answer = Answer.json(problem.code().httpStatus(), problem.json());
+        boolean mayRepeat = keyed && problem.code() == ErrorCode.UNKNOWN_OUTCOME;
+        Answer.Whole answer = Answer.json(mayRepeat ? 503 : problem.code().httpStatus(), problem.json());
         return problem.code() == ErrorCode.UNAUTHENTICATED ? answer.withHeader("www-authenticate", "Bearer") : answer;
     }
 }

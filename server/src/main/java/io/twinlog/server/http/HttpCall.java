@@ -40,6 +40,7 @@ record HttpCall(List<String> variables, Map<String, List<String>> query, Content
         if (keys.size() > 1) {
             throw ErrorCode.BAD_REQUEST.failure("the header " + KEY_HEADER + " is given twice");
         }
+        content.caller.noteKeyed();
         byte[] request = new ByteSink(content.body.length + 64)
                 .writeString(head.method() + " " + head.uri())
                 .writeRaw(content.body)
