@@ -1,8 +1,5 @@
 package io.twinlog.cli;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.UUID;
 import static io.twinlog.cli.Http.json;
 import static io.twinlog.client.Terms.value;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -17,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -25,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** HTTP on three real nodes, while schemas change and nodes fail. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -145,8 +145,10 @@ class HttpClusterTest {
         // On a slow machine the lock manager may find itself alone before the request arrives, and refuse it.
         do {
             chooseAFollower();
-            Http warm = new Http(cluster.node(manager).http(), header, UUID.randomUUID().toString());
-            Http caller = new Http(cluster.node(manager).http(), header, UUID.randomUUID().toString());
+            Http warm = new Http(
+                    cluster.node(manager).http(), header, UUID.randomUUID().toString());
+            Http caller = new Http(
+                    cluster.node(manager).http(), header, UUID.randomUUID().toString());
             warm.tx(put);
             cluster.pause(follower, third);
             reply = caller.tx(put);

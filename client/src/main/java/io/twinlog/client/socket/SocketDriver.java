@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class SocketDriver implements Driver {
     private static final int MOST_LOOPS = Math.min(16, Runtime.getRuntime().availableProcessors());
     private static final List<SharedLoop> LOOPS = new ArrayList<>();
-    private static final ExecutorService HELPERS = Executors.newCachedThreadPool(task -> {
+    static final ExecutorService HELPERS = Executors.newCachedThreadPool(task -> {
         Thread thread = new Thread(EventLoop.outermostGroup(), task, "twinlog-listener", 0, false);
         thread.setDaemon(true);
         return thread;

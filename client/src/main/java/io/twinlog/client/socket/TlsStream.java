@@ -10,6 +10,7 @@ import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
 
 /** TLS over a socket that never blocks. The handshake advances through reads and the writes that follow them. */
 final class TlsStream implements Stream {
@@ -24,9 +25,17 @@ final class TlsStream implements Stream {
     private final ByteBuffer unsent;
     private boolean bufferedInput;
 
+    /** Null if the program gave a context of its own. */
+    private final @Nullable TrustFile authorities;
+
+    private TrustFile.@Nullable Trust checkedUnder;
+
     TlsStream(SocketChannel channel, SSLContext context, InetSocketAddress peer) throws SSLException {
         this.channel = channel;
-        engine = context.createSSLEngine(peer.getHostString(), peer.getPort());
+        authorities = context instanceof ReloadingTlsContext reloading ? reloading.file : null;
+        checkedUnder = authorities == null ? null : authorities.read();
+        engine = (checkedUnder == null ? context : checkedUnder.context())
+                .createSSLEngine(peer.getHostString(), peer.getPort());
         engine.setUseClientMode(true);
         SSLParameters parameters = engine.getSSLParameters();
         // Without this, any certificate from the same authority would pass for this node's.
@@ -40,6 +49,7 @@ final class TlsStream implements Stream {
 
     @Override
     public int read(ByteBuffer into) throws IOException {
+        checkStillTrusted();
         boolean ended = channel.read(received) < 0;
         int start = into.position();
         received.flip();
@@ -60,6 +70,7 @@ final class TlsStream implements Stream {
 
     @Override
     public boolean write(ByteBuffer from) throws IOException {
+        checkStillTrusted();
         boolean more = true;
         while (more || unsent.position() > 0) {
             while (more && unsent.remaining() >= recordBytes) {
@@ -73,6 +84,15 @@ final class TlsStream implements Stream {
             }
         }
         return false;
+    }
+
+    /** An authority is dropped because a key has leaked, and whoever holds that key may be at the other end. */
+    private void checkStillTrusted() throws SSLException {
+        TrustFile.Trust trust = authorities == null ? null : authorities.recent();
+        if (trust != null && !trust.equals(checkedUnder)) {
+            trust.check(engine.getSession());
+            checkedUnder = trust;
+        }
     }
 
     /** Returns whether another call may produce more. */

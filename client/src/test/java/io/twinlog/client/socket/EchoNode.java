@@ -16,12 +16,15 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import javax.net.ServerSocketFactory;
 
 /** A stand-in for a lock manager on real sockets, which answers each transaction with its arguments. */
 final class EchoNode implements AutoCloseable {
     final LongAdder frames = new LongAdder();
+    /** Completes when a connection has ended. */
+    final CompletableFuture<Boolean> firstEnd = new CompletableFuture<>();
     /** The most bytes in one write. */
     volatile int writeBytes = Integer.MAX_VALUE;
 
@@ -67,6 +70,8 @@ final class EchoNode implements AutoCloseable {
                 replies.clear();
                 open = !server.isClosed();
             }
+        } finally {
+            firstEnd.complete(true);
         }
     }
 

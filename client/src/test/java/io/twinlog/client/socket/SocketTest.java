@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.client.Arguments;
+import io.twinlog.client.Authority;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
 import io.twinlog.client.Steps;
@@ -11,10 +12,12 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -36,15 +39,27 @@ class SocketTest {
     /** Holds, and trusts, a certificate for 127.0.0.1. */
     private static SSLContext tls;
 
-    @BeforeAll
-    static void makeCertificate(@TempDir Path folder) throws Exception {
-        Path file = folder.resolve("node.p12");
+    private static String authority;
+
+    private static KeyStore makeKeys(Path file) throws Exception {
         List<String> keytool =
                 new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool", "-genkeypair"));
         keytool.addAll(List.of("-keystore", file.toString(), "-storepass", STORE_PASSWORD));
         keytool.addAll(List.of("-keyalg", "EC", "-dname", "CN=node", "-ext", "SAN=ip:127.0.0.1"));
         assertThat(new ProcessBuilder(keytool).start().waitFor()).isZero();
-        KeyStore store = KeyStore.getInstance(file.toFile(), STORE_PASSWORD.toCharArray());
+        return KeyStore.getInstance(file.toFile(), STORE_PASSWORD.toCharArray());
+    }
+
+    private static String pem(KeyStore store) throws Exception {
+        byte[] certificate = store.getCertificate(store.aliases().nextElement()).getEncoded();
+        return "-----BEGIN CERTIFICATE-----\n" + Base64.getMimeEncoder().encodeToString(certificate)
+                + "\n-----END CERTIFICATE-----\n";
+    }
+
+    @BeforeAll
+    static void makeCertificate(@TempDir Path folder) throws Exception {
+        KeyStore store = makeKeys(folder.resolve("node.p12"));
+        authority = pem(store);
         KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
         keys.init(store, STORE_PASSWORD.toCharArray());
         TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
@@ -130,6 +145,30 @@ class SocketTest {
                     .isInstanceOf(TwinlogException.Refused.class)
                     .hasMessageContaining("localhost found");
             assertThatThrownBy(() -> otherAuthority.onNode(node.address()).admin("status", ""))
+                    .hasMessageContaining("PKIX");
+        }
+    }
+
+    @Test
+    void anOpenConnectionEndsWithItsAuthority(@TempDir Path folder) throws Exception {
+        String other = pem(makeKeys(folder.resolve("other.p12")));
+        Path file = Files.writeString(folder.resolve("ca.pem"), authority);
+        SSLContext following = Authority.trusting(file);
+        try (EchoNode node = node(true);
+                Twinlog db = Twinlog.options(node.address())
+                        .tls(following)
+                        .timeout(PATIENCE)
+                        .connect()) {
+            db.run(ECHO, Arguments.none());
+            Files.writeString(file, authority + other);
+            // A new engine makes it read the file at once.
+            following.createSSLEngine();
+            db.run(ECHO, Arguments.none());
+            assertThat(node.firstEnd).isNotDone();
+
+            Files.writeString(file, other);
+            assertThat(node.firstEnd).succeedsWithin(PATIENCE);
+            assertThatThrownBy(() -> db.onNode(node.address()).admin("status", ""))
                     .hasMessageContaining("PKIX");
         }
     }

@@ -81,20 +81,25 @@ public final class Tls {
     }
 
     public SslHandler accept(ByteBufAllocator allocator) {
-        return tracked(current.seat().newHandler(allocator));
+        TlsContexts used = current;
+        return tracked(used.seat().newHandler(allocator), used);
     }
 
     public SslHandler dial(ByteBufAllocator allocator, String host, int port) {
-        return tracked(current.dialer().newHandler(allocator, host, port));
+        TlsContexts used = current;
+        return tracked(used.dialer().newHandler(allocator, host, port), used);
     }
 
-    private SslHandler tracked(SslHandler handler) {
+    private SslHandler tracked(SslHandler handler, TlsContexts used) {
         handler.handshakeFuture().addListener(handshake -> {
             SSLSession session = handler.engine().getSession();
             if (handshake.isSuccess() && isNode(session)) {
                 Channel channel = handler.handshakeFuture().getNow();
                 nodeConnections.put(channel, session);
                 channel.closeFuture().addListener(_ -> nodeConnections.remove(channel));
+                if (!used.pem().authority().equals(current.pem().authority())) {
+                    closeUnlessTrusted(channel, session);
+                }
             }
         });
         return handler;

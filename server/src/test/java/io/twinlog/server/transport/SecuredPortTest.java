@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.twinlog.client.Authority;
 import io.twinlog.core.port.Lane;
 import io.twinlog.protocol.Command;
@@ -104,6 +107,45 @@ class SecuredPortTest {
     }
 
     @Test
+    void aClientResumesNoSessionOfAnAuthorityThatItHasDropped() throws Exception {
+        Path file = Files.copy(ours.authority(), folder.resolve("trusted.pem"));
+        SSLSocketFactory sockets = Authority.trusting(file).getSocketFactory();
+        try (RawClient before = new RawClient(sockets.createSocket("127.0.0.1", node.port)).hello("root-token")) {
+            assertThat(before.next()).isInstanceOf(Reply.Welcome.class);
+        }
+        Files.write(file, Files.readAllBytes(theirs.authority()));
+        try (SSLSocket after = (SSLSocket) sockets.createSocket("127.0.0.1", node.port)) {
+            assertThat(catchThrowable(after::startHandshake)).isInstanceOf(SSLHandshakeException.class);
+        }
+    }
+
+    @Test
+    void aHandshakeThatBeganBeforeItsAuthorityWasDroppedAdmitsNoNode() throws Exception {
+        Path both = Files.writeString(
+                folder.resolve("both.pem"), Files.readString(ours.authority()) + Files.readString(theirs.authority()));
+        Tls trusting = new Tls(ours.certificate("n"), ours.key("n"), both);
+        SslHandler accepted = trusting.accept(ByteBufAllocator.DEFAULT);
+        EmbeddedChannel host = new EmbeddedChannel(accepted);
+        Files.writeString(both, Files.readString(ours.authority()));
+        assertThat(trusting.reload("127.0.0.1")).isTrue();
+
+        EmbeddedChannel leaked =
+                new EmbeddedChannel(tls(theirs, ours).dial(ByteBufAllocator.DEFAULT, "127.0.0.1", node.port));
+        while (!accepted.handshakeFuture().isDone()) {
+            pass(leaked, host);
+            pass(host, leaked);
+        }
+        assertThat(host.isOpen()).isFalse();
+    }
+
+    private static void pass(EmbeddedChannel from, EmbeddedChannel to) {
+        Object bytes = from.readOutbound();
+        if (bytes != null) {
+            to.writeInbound(bytes);
+        }
+    }
+
+    @Test
     void aDeathIsSeenThroughTls() throws Exception {
         assertThat(node.watchEndOf(() -> endpoint(tls(ours, ours))).provesDeath())
                 .isTrue();
@@ -175,6 +217,12 @@ class SecuredPortTest {
             Files.writeString(both, Files.readString(ours.authority()));
             assertThat(trusting.reload("127.0.0.1")).isTrue();
             leaked.awaitEvent("closed");
+
+            byte[] later = {7, 7, 7};
+            for (int attempt = 0; attempt < 10; attempt++) {
+                leaked.send(host.address(), Lane.BULK, later);
+                assertThat(host.messages.poll(100, TimeUnit.MILLISECONDS)).isNotEqualTo(later);
+            }
         }
     }
 
