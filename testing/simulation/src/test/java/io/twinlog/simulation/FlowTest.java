@@ -15,6 +15,7 @@ import io.twinlog.core.cluster.ClusterSettings.Sizes;
 import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.NodeSettings;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.simulation.world.Uplink.Condition;
 import java.util.HashSet;
@@ -200,7 +201,7 @@ class FlowTest {
         run(4 * SECOND);
 
         assertThat(joiner.ready()).isTrue();
-        assertThat(cluster.world().trace().counts()).containsEntry("Copying the memory tables from {}", 1);
+        assertThat(cluster.world().trace().count(Coverage.MEMORY_COPY_BEGUN)).isOne();
         assertThat(cluster.verify().flawless()).isTrue();
     }
 
@@ -217,7 +218,7 @@ class FlowTest {
         joiner.kill();
         joiner.start();
         cluster.runFor(SECOND);
-        assertThat(cluster.world().trace().counts()).containsKey("The copy goes on in {} stripes");
+        assertThat(cluster.world().trace().count(Coverage.MEMORY_COPY_STRIPED)).isPositive();
 
         var change = cluster.changeSeats(leader, cluster.nodesExcept(removed));
         assertThat(cluster.await(change).done()).isTrue();
@@ -225,7 +226,7 @@ class FlowTest {
         run(SECOND);
 
         cluster.awaitReady(List.of(joiner));
-        assertThat(cluster.world().trace().counts()).containsEntry("Copying the memory tables from {}", 1);
+        assertThat(cluster.world().trace().count(Coverage.MEMORY_COPY_BEGUN)).isOne();
     }
 
     private void start(Links links) {

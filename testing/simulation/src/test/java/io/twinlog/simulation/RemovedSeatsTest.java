@@ -13,6 +13,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.NodeSettings;
+import io.twinlog.core.port.Coverage;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -87,7 +88,7 @@ class RemovedSeatsTest {
             behind.start();
 
             cluster.await("n2 has the disk log", () -> committed(behind) >= committed(kept.getFirst()));
-            assertThat(cluster.world().trace().counts()).containsKey("Fetching the disk tables from {}");
+            assertThat(cluster.world().trace().count(Coverage.DISK_COPY_BEGUN)).isPositive();
             assertThat(cluster.await(count(db, "a", DISK))).isEqualTo(200);
         }
     }

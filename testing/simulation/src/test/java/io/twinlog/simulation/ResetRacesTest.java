@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.Reads;
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.OrderResult;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.Lane;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +59,7 @@ class ResetRacesTest {
     void aResetEndsTheTenureOfANodeThatStillLeadsBothLogs() {
         long tenure = leader.node().cluster().leadership();
         followers.forEach(ResetRacesTest::restart);
-        stopAtTheInstant(() -> cluster.world().trace().counts().get("Proposing epoch {}, because {}") == 2);
+        stopAtTheInstant(() -> cluster.world().trace().count(Coverage.EPOCH_PROPOSED) == 2);
         assertThat(leader.node().cluster().leadership()).isEqualTo(tenure);
         stopAtTheInstant(() -> leader.node().cluster().status().epoch() == 2);
 
@@ -91,7 +92,7 @@ class ResetRacesTest {
         SimulatedNode stranger = followers.getFirst();
         stranger.logDisk().corrupt();
         var _ = increment(db, "b", DISK);
-        stopAtTheInstant(() -> cluster.world().trace().counts().containsKey("The {} log's voters change to {}"));
+        stopAtTheInstant(() -> cluster.world().trace().count(Coverage.VOTERS_CHANGED) > 0);
         cluster.network().cutOneWay(leader.host(), stranger.host());
         cluster.runFor(100 * MILLISECOND);
         leader.cutPower();
@@ -126,7 +127,7 @@ class ResetRacesTest {
     private CompletableFuture<OrderResult> beginChangeButNotInMemory(List<SimulatedNode> next) {
         next.forEach(SimulatedNode::start);
         var change = cluster.changeSeats(leader, next);
-        stopAtTheInstant(() -> cluster.world().trace().counts().containsKey("The seats change from {} to {}"));
+        stopAtTheInstant(() -> cluster.world().trace().count(Coverage.SEATS_CHANGE_BEGUN) > 0);
         leader.life().peers().setBlocked(Lane.MEMORY_LOG, true);
         stopAtTheInstant(() -> !leader.node().cluster().status().outgoingSeats().isEmpty());
         return change;

@@ -18,6 +18,7 @@ import io.twinlog.registry.Loss;
 import io.twinlog.registry.Owner;
 import io.twinlog.registry.Registry;
 import io.twinlog.simulation.SimulatedCluster;
+import io.twinlog.simulation.world.SeedCoverage;
 import io.twinlog.simulation.world.Task;
 import io.twinlog.simulation.world.World;
 import java.time.Duration;
@@ -149,11 +150,13 @@ final class Broker {
             expect(why == Loss.DISPLACED || (why == Loss.CLOSED && closed), "it was dropped as " + why, device);
             device.loss = why;
             device.lostAt = world.now();
+            world.trace().mark(why);
             world.trace().note("* a device is dropped as " + why);
         }
 
         @Override
         public void onRestored() {
+            world.trace().mark(SeedCoverage.DEVICE_RESTORED);
             world.trace().note("* a device's rows are put back");
         }
     }

@@ -11,6 +11,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.simulation.SimulatedCluster;
+import io.twinlog.simulation.world.SeedCoverage;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ public final class FullTables {
                 return;
             }
             if (error == ErrorCode.MEMORY_FULL) {
+                cluster.world().trace().mark(SeedCoverage.MEMORY_TABLES_FULL);
                 cluster.world().trace().note("* the memory tables are full");
             }
             cluster.world().after(100 * MILLISECOND, () -> put(db, LARGEST_ROW_BYTES));

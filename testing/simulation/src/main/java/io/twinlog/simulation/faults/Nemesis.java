@@ -8,6 +8,7 @@ import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.Host;
+import io.twinlog.simulation.world.SeedCoverage;
 import io.twinlog.simulation.world.Uplink;
 import io.twinlog.simulation.world.World;
 import java.util.ArrayList;
@@ -341,6 +342,7 @@ public final class Nemesis {
 
     /** Nothing mends these clocks. */
     private void driftClocks(List<SimulatedNode> nodes) {
+        world.trace().mark(SeedCoverage.CLOCKS_DRIFT);
         world.trace().note("* the clocks of {} and a client drift", nodes);
         withAClient(nodes).forEach(host -> host.setClockRate(1 - dice.nextDouble(MOST_DRIFT)));
     }

@@ -5,6 +5,7 @@ import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Dice;
+import io.twinlog.simulation.world.SeedCoverage;
 import java.util.List;
 
 /** In some runs, nodes begin as the last release, and are upgraded among the faults. */
@@ -47,6 +48,7 @@ public final class Upgrades {
 
     private void upgrade(SimulatedNode node) {
         if (node.settings().cluster().highestLevel() < FeatureLevel.HIGHEST) {
+            cluster.world().trace().mark(SeedCoverage.NODE_UPGRADED);
             cluster.world().trace().note("* {} is upgraded", node);
             install(FeatureLevel.HIGHEST, node);
             if (node.running()) {

@@ -14,6 +14,7 @@ import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.world.Dice;
+import io.twinlog.simulation.world.SeedCoverage;
 import io.twinlog.simulation.world.World;
 import io.twinlog.workload.Scheduler;
 import java.time.Duration;
@@ -110,6 +111,7 @@ public final class ExpiringRows {
             }
         }
         if (known.stream().anyMatch(write -> !keys.contains(write.key()) && isJudged(write, page))) {
+            world.trace().mark(SeedCoverage.ROW_EXPIRED);
             world.trace().note("* a row has expired");
         }
     }

@@ -16,6 +16,7 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.world.Dice;
+import io.twinlog.simulation.world.SeedCoverage;
 import io.twinlog.simulation.world.World;
 import io.twinlog.workload.Scheduler;
 import java.time.Duration;
@@ -109,6 +110,7 @@ public final class KeyedWrites {
                 || (!onDisk && first.version().epoch() != answer.version().epoch())) {
             return;
         }
+        world.trace().mark(SeedCoverage.KEYED_ANSWER_REPEATED);
         world.trace().note("* a keyed request gets its first answer again");
         Model.expect(answer.sharedBefore(), first.sharedBefore(), "the results of a keyed request");
         Model.expect(answer.version(), first.version(), "the version of a keyed request");

@@ -95,6 +95,11 @@ public final class Trace {
         return marks.keySet();
     }
 
+    /** For people to read. */
+    public Set<String> patterns() {
+        return counts.keySet();
+    }
+
     /** How often each pattern was logged. */
     public Map<String, Integer> counts() {
         return counts;

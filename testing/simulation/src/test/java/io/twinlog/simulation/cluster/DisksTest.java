@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.disk.RestoreMark;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.WriteBatch;
 import io.twinlog.simulation.world.Disk;
@@ -23,7 +24,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Founding, and disks that are empty, old, damaged or restored. */
 class DisksTest {
     private static final String GIVES_UP = "gives up its vote";
-    private static final String REOPENS = "reopens its files";
 
     @Test
     void foundingWaitsForEverySeat() {
@@ -174,7 +174,7 @@ class DisksTest {
         node.wipe();
         node.start();
         all.expectAgreement(all.nodes);
-        assertThat(all.logged("Fetching the disk tables")).isEqualTo(1);
+        assertThat(all.world.trace().count(Coverage.DISK_COPY_BEGUN)).isEqualTo(1);
     }
 
     @Test
@@ -188,7 +188,7 @@ class DisksTest {
         node.start();
         all.await("the source to be rebuilt", () -> all.logged(GIVES_UP) == 1, 30 * SECOND);
         all.expectAgreement(all.nodes);
-        assertThat(all.logged("Fetching the disk tables")).isEqualTo(3);
+        assertThat(all.world.trace().count(Coverage.DISK_COPY_BEGUN)).isEqualTo(3);
         assertThat(all.logged(GIVES_UP)).isOne();
         assertThat(damaged.tableDisk.isRotten()).isFalse();
     }
@@ -262,10 +262,10 @@ class DisksTest {
         Disk disk = log ? node.logDisk : node.tableDisk;
         disk.setFull(true);
         all.world.runFor(10 * SECOND);
-        assertThat(all.logged(REOPENS)).isZero();
+        assertThat(all.world.trace().count(Coverage.DISK_REOPENED)).isZero();
         disk.setFull(false);
         all.expectAgreement(all.nodes);
-        assertThat(all.logged(REOPENS)).isEqualTo(1);
+        assertThat(all.world.trace().count(Coverage.DISK_REOPENED)).isEqualTo(1);
         assertThat(all.logged(GIVES_UP)).isZero();
     }
 
@@ -296,7 +296,7 @@ class DisksTest {
         ToyCluster all = agedCluster();
         ToyNode leader = all.leader();
         leader.tableDisk.setFull(true);
-        all.world.runUntil(() -> all.logged("A write to the disk failed") > 0, SECOND);
+        all.world.runUntil(() -> all.world.trace().count(Coverage.DISK_WRITE_FAILED) > 0, SECOND);
         all.nodes.stream().filter(node -> node != leader).forEach(node -> node.logDisk.setFull(true));
         all.world.runFor(5 * SECOND);
         assertThat(all.awaitCommits()).isLessThan(100);
@@ -309,7 +309,7 @@ class DisksTest {
         all.followers().forEach(node -> node.logDisk.setSlowness(900 * MILLISECOND));
         all.world.runFor(5 * SECOND);
         leader.logDisk.hang(600 * SECOND, false);
-        all.await("another leader", () -> all.logged("hands the lead") > 0, 15 * SECOND);
+        all.await("another leader", () -> all.world.trace().count(Coverage.LEAD_HANDED_OVER) > 0, 15 * SECOND);
     }
 
     @Test

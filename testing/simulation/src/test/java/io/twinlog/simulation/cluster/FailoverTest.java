@@ -4,6 +4,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.Lane;
 import java.util.List;
 import java.util.Optional;
@@ -56,10 +57,10 @@ class FailoverTest {
     @Test
     void aPauseOfTheLogThatCausesNoElectionIsReported() {
         all.world.runFor(SECOND);
-        assertThat(all.logged("committed nothing")).isZero();
+        assertThat(all.world.trace().count(Coverage.COMMITS_STALLED)).isZero();
         followers.forEach(node -> node.logDisk.hang(800 * MILLISECOND, false));
         all.world.runFor(2 * SECOND);
-        assertThat(all.logged("committed nothing")).isEqualTo(1);
+        assertThat(all.world.trace().count(Coverage.COMMITS_STALLED)).isEqualTo(1);
     }
 
     @Test

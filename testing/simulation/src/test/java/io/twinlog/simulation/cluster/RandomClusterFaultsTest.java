@@ -4,6 +4,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.Lane;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.Network;
@@ -166,9 +167,11 @@ class RandomClusterFaultsTest {
             }
             all.network.heal();
             all.nodes.forEach(Run::revive);
-            int begun = all.logged("The seats change from");
+            int begun = all.world.trace().count(Coverage.SEATS_CHANGE_BEGUN);
             changeSeats(at);
-            for (int waited = 0; waited < 3000 && all.logged("The seats change from") == begun; waited++) {
+            for (int waited = 0;
+                    waited < 3000 && all.world.trace().count(Coverage.SEATS_CHANGE_BEGUN) == begun;
+                    waited++) {
                 all.world.runFor(MILLISECOND);
             }
             for (ToyNode victim : dice.some(all.nodes, 1 + dice.nextInt(all.nodes.size()))) {

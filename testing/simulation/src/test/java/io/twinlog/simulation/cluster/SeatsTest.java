@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.port.Coverage;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,11 +39,11 @@ class SeatsTest {
         List<ToyNode> next = List.of(old.getFirst(), joiners.getFirst(), joiners.getLast());
         ToyNode leader = all.leader();
         leader.task.deliver(() -> leader.cluster.changeSeats(ToyCluster.seats(next), _ -> {}));
-        assertThat(all.world.runUntil(() -> all.logged("The seats change") > 0, 5 * SECOND))
+        assertThat(all.world.runUntil(() -> all.world.trace().count(Coverage.SEATS_CHANGE_BEGUN) > 0, 5 * SECOND))
                 .isTrue();
         joiners.forEach(ToyNode::restart);
 
-        all.await("the change to end", () -> all.logged("The seats are now") > 0, 10 * SECOND);
+        all.await("the change to end", () -> all.world.trace().count(Coverage.SEATS_CHANGE_ENDED) > 0, 10 * SECOND);
         all.expectAgreement(next);
         assertThat(next).allMatch(node -> node.epoch() == 2);
     }

@@ -5,6 +5,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.core.port.Coverage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +30,7 @@ class SlowFollowerTest {
             ClusterStatus.Log log = slow.cluster.status().memory();
             mostUnapplied = Math.max(mostUnapplied, log.lastIndex() - log.appliedIndex());
         }
-        assertThat(all.logged("Copying the memory tables")).isZero();
+        assertThat(all.world.trace().count(Coverage.MEMORY_COPY_BEGUN)).isZero();
         assertThat(mostUnapplied).as("of 5,000 entries that it missed").isBetween(1L, 300L);
         all.expectAgreement(all.nodes);
     }

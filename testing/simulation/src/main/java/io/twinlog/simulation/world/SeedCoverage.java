@@ -1,0 +1,15 @@
+package io.twinlog.simulation.world;
+
+/** Coverage marks of the simulator's own faults and workloads. */
+public enum SeedCoverage {
+    NODE_UPGRADED,
+    NODE_MOVED,
+    SEVERAL_OLD_DISKS,
+    MEMORY_TABLES_FULL,
+    CLOCKS_DRIFT,
+    SEATS_DECLARED_LOST,
+
+    DEVICE_RESTORED,
+    ROW_EXPIRED,
+    KEYED_ANSWER_REPEATED
+}
