@@ -108,6 +108,13 @@ final class ServerOptions {
     private boolean diskRestored;
 
     @Option(
+            names = "--trust-disks",
+            description =
+                    "Let any majority of restarted nodes go on without the absent seats. A data folder that is put"
+                            + " back without --disk-restored can then lose commits. Set it on every seat.")
+    private boolean trustDisks;
+
+    @Option(
             names = "--silence-ms",
             paramLabel = "N",
             description = "How long a leader may be silent before it is replaced. Default: ${DEFAULT-VALUE}.")
@@ -148,6 +155,7 @@ final class ServerOptions {
                 .rootHash(rootHash)
                 .insecure(insecure)
                 .diskRestored(diskRestored)
+                .trustDisks(trustDisks)
                 .silenceMs(silenceMs)
                 .lostAfterSilenceMs(lostAfterSilenceMs)
                 .maxFeatureLevel(maxFeatureLevel)

@@ -11,6 +11,9 @@ import java.util.List;
  * @param seats whom to found a cluster with, or to ask for it. Once there is a cluster, its own list decides who sits.
  * @param replica whether this is a read replica, which has no seat, no vote and nothing on disk
  * @param diskRestored the operator's word that this disk is an old copy, so that it must give up its vote and rejoin
+ * @param trustDisks whether a restarted disk that no seat in reach exposes counts at once, so that any majority of intact
+ *     disks recovers unattended. It is off because a disk that is put back in secret can then lose commits. Turn it on
+ *     where no disk is ever put back without {@code diskRestored}. See {@code journal/restarted-disks.md}.
  * @param highestLevel the highest feature level that this node follows. The cluster's does not rise above it.
  */
 public record ClusterSettings(
@@ -18,6 +21,7 @@ public record ClusterSettings(
         List<Seat> seats,
         boolean replica,
         boolean diskRestored,
+        boolean trustDisks,
         Timing timing,
         Loss loss,
         Sizes sizes,
@@ -142,6 +146,7 @@ public record ClusterSettings(
                 seats,
                 false,
                 false,
+                false,
                 Timing.DEFAULT,
                 Loss.DEFAULT,
                 Sizes.DEFAULT,
@@ -155,6 +160,7 @@ public record ClusterSettings(
                 seats,
                 true,
                 false,
+                false,
                 Timing.DEFAULT,
                 Loss.DEFAULT,
                 Sizes.DEFAULT,
@@ -167,30 +173,41 @@ public record ClusterSettings(
     }
 
     public ClusterSettings withDiskRestored(boolean restored) {
-        return new ClusterSettings(self, seats, replica, restored, timing, loss, sizes, links, highestLevel);
+        return new ClusterSettings(
+                self, seats, replica, restored, trustDisks, timing, loss, sizes, links, highestLevel);
+    }
+
+    public ClusterSettings withTrustDisks(boolean trusted) {
+        return new ClusterSettings(
+                self, seats, replica, diskRestored, trusted, timing, loss, sizes, links, highestLevel);
     }
 
     public ClusterSettings with(Timing changed) {
-        return new ClusterSettings(self, seats, replica, diskRestored, changed, loss, sizes, links, highestLevel);
+        return new ClusterSettings(
+                self, seats, replica, diskRestored, trustDisks, changed, loss, sizes, links, highestLevel);
     }
 
     public ClusterSettings with(Loss changed) {
-        return new ClusterSettings(self, seats, replica, diskRestored, timing, changed, sizes, links, highestLevel);
+        return new ClusterSettings(
+                self, seats, replica, diskRestored, trustDisks, timing, changed, sizes, links, highestLevel);
     }
 
     public ClusterSettings with(Sizes changed) {
-        return new ClusterSettings(self, seats, replica, diskRestored, timing, loss, changed, links, highestLevel);
+        return new ClusterSettings(
+                self, seats, replica, diskRestored, trustDisks, timing, loss, changed, links, highestLevel);
     }
 
     public ClusterSettings with(Links changed) {
-        return new ClusterSettings(self, seats, replica, diskRestored, timing, loss, sizes, changed, highestLevel);
+        return new ClusterSettings(
+                self, seats, replica, diskRestored, trustDisks, timing, loss, sizes, changed, highestLevel);
     }
 
     public ClusterSettings withSeats(List<Seat> changed) {
-        return new ClusterSettings(self, changed, replica, diskRestored, timing, loss, sizes, links, highestLevel);
+        return new ClusterSettings(
+                self, changed, replica, diskRestored, trustDisks, timing, loss, sizes, links, highestLevel);
     }
 
     public ClusterSettings withHighestLevel(int level) {
-        return new ClusterSettings(self, seats, replica, diskRestored, timing, loss, sizes, links, level);
+        return new ClusterSettings(self, seats, replica, diskRestored, trustDisks, timing, loss, sizes, links, level);
     }
 }

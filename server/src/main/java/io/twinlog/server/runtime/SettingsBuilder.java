@@ -42,6 +42,7 @@ public final class SettingsBuilder {
     private @Nullable Path rootHash;
     private boolean insecure;
     private boolean diskRestored;
+    private boolean trustDisks;
     private long silenceMs = ClusterSettings.Timing.DEFAULT.silence().toMillis();
     private long lostAfterSilenceMs;
     private int maxFeatureLevel = FeatureLevel.HIGHEST;
@@ -126,6 +127,15 @@ public final class SettingsBuilder {
     /** Says that the data folder is an old copy of this node's. */
     public SettingsBuilder diskRestored(boolean diskRestored) {
         this.diskRestored = diskRestored;
+        return this;
+    }
+
+    /**
+     * Lets any majority of restarted nodes go on without the absent seats. It is off by default, because a data folder that
+     * is put back without {@link #diskRestored} can then lose commits. Set it on every seat.
+     */
+    public SettingsBuilder trustDisks(boolean trustDisks) {
+        this.trustDisks = trustDisks;
         return this;
     }
 
@@ -235,6 +245,7 @@ public final class SettingsBuilder {
                 .withWindowBytes(memoryLog == null ? budget.memoryLogBytes() : MemoryBudget.parseSize(memoryLog));
         return check("--max-feature-level", () -> base.withHighestLevel(maxFeatureLevel))
                 .withDiskRestored(diskRestored)
+                .withTrustDisks(trustDisks)
                 .with(diskLog == null ? sizes : sizes.withDiskLogBytes(MemoryBudget.parseSize(diskLog)))
                 .with(ClusterSettings.Timing.forSilence(Duration.ofMillis(silenceMs)))
                 .with(new ClusterSettings.Loss(Duration.ofMillis(lostAfterSilenceMs)));

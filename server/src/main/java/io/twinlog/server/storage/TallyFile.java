@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A {@link TallyStore} in a file system that lives in memory, in a folder that only this user can enter. A file on a disk
  * would not do: a snapshot could bring it back together with the data. Without such a place the bytes last as long as
- * the process, which is safe, but makes every restart wait as one after a reboot does.
+ * the process, and only the other seats can expose an old copy.
  */
 public final class TallyFile implements TallyStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TallyFile.class);
@@ -71,14 +71,14 @@ public final class TallyFile implements TallyStore, AutoCloseable {
             }
         }
         LOG.warn(
-                "After each restart this node needs more than a bare majority to vouch for its disk, because it cannot keep its count of flushes in {}",
+                "Only other seats can tell if this node's disk is an old copy, because it cannot keep its count of flushes in {}",
                 String.join(" or ", problems));
         return new TallyFile(null, new byte[1 + MAX_BYTES], List.of());
     }
 
     /**
      * Removes the counts whose data folders are gone. A recent one stays, since its folder may only be unmounted, or lie
-     * in another container. A count that is removed by mistake costs its node no more than a reboot does.
+     * in another container.
      */
     private static void removeAbandoned(Path folder) throws IOException {
         Instant recent = Instant.now().minus(KEPT_WITHOUT_FOLDER);
@@ -93,7 +93,7 @@ public final class TallyFile implements TallyStore, AutoCloseable {
         }
     }
 
-    /** A folder at a new path is not compared with folders that are gone. It is checked as after a reboot. */
+    /** A folder at a new path is not compared with folders that are gone. */
     private static List<byte[]> readOthers(Path folder, String own) throws IOException {
         boolean newPath = Files.notExists(folder.resolve(own));
         List<byte[]> others = new ArrayList<>();
@@ -177,7 +177,7 @@ public final class TallyFile implements TallyStore, AutoCloseable {
                 file.seek(0);
                 file.write(record);
             } catch (IOException e) {
-                // Going on would leave a count that vouches for an older disk than this one.
+                // Going on would leave a count that an older disk than this one has reached.
                 throw new UncheckedIOException("the count of flushes could not be written", e);
             }
         }

@@ -64,6 +64,7 @@ final class ScenarioRun {
             chronicle.result(scenario.name(), chronicle.now(), State.SKIPPED, "links on loopback cannot be cut");
             return;
         }
+        stage.setTrustDisks(scenario.trustsDisks());
         awaitSteadyLoad();
         double start = chronicle.now();
         long failedBefore = load.failures().count();

@@ -61,7 +61,11 @@ public final class SimulatedCluster implements AutoCloseable {
 
     /** A ready cluster with default settings. */
     public static SimulatedCluster start(long seed, int seats) {
-        return start(seed, seats, cluster -> new NodeSettings(cluster, EngineSettings.DEFAULT));
+        return start(seed, seats, false);
+    }
+
+    public static SimulatedCluster start(long seed, int seats, boolean trustDisks) {
+        return start(seed, seats, node -> new NodeSettings(node.withTrustDisks(trustDisks), EngineSettings.DEFAULT));
     }
 
     public static SimulatedCluster start(long seed, int seats, Function<ClusterSettings, NodeSettings> configure) {

@@ -113,6 +113,18 @@ public final class SimulatedNode {
         settings = next;
     }
 
+    /** Gives or takes away {@code --trust-disks}, for the next starts. */
+    public void setTrustDisks(boolean trusted) {
+        settings = new NodeSettings(settings.cluster().withTrustDisks(trusted), settings.engine());
+    }
+
+    /** Starts with {@code --trust-disks}, this once. */
+    public void startTrustingDisks() {
+        setTrustDisks(true);
+        start();
+        setTrustDisks(false);
+    }
+
     /** For the next start. */
     public void setHeap(HeapGauge next) {
         heap = next;

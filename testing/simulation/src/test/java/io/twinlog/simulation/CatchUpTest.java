@@ -114,7 +114,7 @@ class CatchUpTest {
             cluster.nodes().forEach(SimulatedNode::kill);
             for (int i = 0; i < joiners.size(); i++) {
                 joiners.get(i).tableDisk().restore(tablesBefore.get(i));
-                joiners.get(i).start();
+                joiners.get(i).startTrustingDisks();
             }
 
             assertThat(cluster.await(count(db, "a", DISK))).isEqualTo(1);

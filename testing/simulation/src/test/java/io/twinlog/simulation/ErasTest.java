@@ -327,7 +327,7 @@ class ErasTest {
 
     private void restart(List<SimulatedNode> nodes) {
         nodes.forEach(SimulatedNode::kill);
-        nodes.forEach(SimulatedNode::start);
+        nodes.forEach(nodes.size() < all.size() ? SimulatedNode::startTrustingDisks : SimulatedNode::start);
         cluster.awaitReady(nodes);
     }
 

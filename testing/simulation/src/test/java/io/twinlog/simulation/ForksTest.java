@@ -42,7 +42,7 @@ class ForksTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void aSeatThatReturnsGivesWayToTheWorkingMajorityWhateverTheTerms(long seed) {
-        start(seed, 3);
+        start(seed, 3, true);
         List<SimulatedNode> order = dice.some(cluster.nodes(), 3);
         SimulatedNode old = order.get(1);
         List<SimulatedNode> majority = order.subList(0, 2);
@@ -66,7 +66,7 @@ class ForksTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void theMajorityGoesOnThoughAnotherLeadersEntriesComeBeforeItsBeacon(long seed) {
-        start(seed, 3);
+        start(seed, 3, true);
         List<SimulatedNode> majority = cluster.nodesExcept(List.of(cluster.awaitLeader()));
         SimulatedNode old = majority.getFirst();
         SimulatedNode holder = cluster.awaitLeader();
@@ -100,7 +100,7 @@ class ForksTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void foundersThatServedAloneGiveWayToTheClusterThatGrew(long seed) {
-        start(seed, seed % 4 == 0 ? 2 : 1);
+        start(seed, seed % 4 == 0 ? 2 : 1, false);
         List<SimulatedNode> founders = cluster.nodes();
         List<SimulatedNode> added = IntStream.rangeClosed(0, founders.size())
                 .mapToObj(_ -> cluster.addJoiner(cluster.nodes()))
@@ -127,8 +127,8 @@ class ForksTest {
         expectToGiveWay(founders, count);
     }
 
-    private void start(long seed, int seats) {
-        cluster = SimulatedCluster.start(seed, seats);
+    private void start(long seed, int seats, boolean trustDisks) {
+        cluster = SimulatedCluster.start(seed, seats, trustDisks);
         dice = cluster.world().dice().fork();
         db = connectAndCreateTables(cluster);
         commit(1);

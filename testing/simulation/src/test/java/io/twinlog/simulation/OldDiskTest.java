@@ -127,7 +127,7 @@ class OldDiskTest {
         knowing.forEach(SimulatedNode::kill);
         for (int round = 0; round < 3; round++) {
             cluster.nodesExcept(knowing).forEach(SimulatedNode::kill);
-            cluster.nodesExcept(knowing).forEach(SimulatedNode::start);
+            cluster.nodesExcept(knowing).forEach(SimulatedNode::startTrustingDisks);
             cluster.await("the disk log has a leader", () -> status(old).disk().leader() != null);
         }
     }
@@ -283,6 +283,8 @@ class OldDiskTest {
         forgetful.start();
         cluster.runFor(300 * MILLISECOND);
         slow.logDisk().hang(5 * SECOND, false);
+        // Otherwise its successor would have a majority to speak for.
+        leader.logDisk().hang(5 * SECOND, false);
 
         cluster.runFor(4 * SECOND);
         assertThat(status(slow).disk().term()).as("the fence was set").isGreaterThan(term);

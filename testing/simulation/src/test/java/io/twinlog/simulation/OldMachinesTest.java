@@ -8,7 +8,6 @@ import static io.twinlog.simulation.Scripts.increment;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.core.cluster.ClusterSettings.Sizes;
 import io.twinlog.core.cluster.ForeignFolderException;
 import io.twinlog.core.manager.EngineSettings;
@@ -188,7 +187,6 @@ class OldMachinesTest {
     }
 
     @Test
-    @KnownBug(journal = "restored-founders-pass-over-known-names", failsWith = "the founders in secret")
     void soDoFoundersThatAreRestoredInSecret() {
         List<SimulatedNode> founders = addRemovedSeatsAgainAndPutTheFoundersBack();
 
@@ -286,7 +284,7 @@ class OldMachinesTest {
 
     @Test
     void aPowerCutBringsNoWaitForRemovedSeatsThatAreStillListed() {
-        start(1, 3);
+        startTrustingDisks(1, 3);
         List<SimulatedNode> founders = cluster.nodes();
         growToFiveAndListThemAll();
         cluster.await(cluster.changeSeats(founders.getFirst(), founders));
@@ -426,16 +424,16 @@ class OldMachinesTest {
     }
 
     @Test
-    @KnownBug(journal = "folders-left-on-the-old-machines", failsWith = "the count after the move back")
     void foldersThatAMajorityLeftOnItsOldMachinesLoseNoCommit() {
         start(1, 3);
         List<SimulatedNode> moved = cluster.nodes().subList(0, 2);
         moved.forEach(SimulatedNode::kill);
         moveAndMoveBack(moved);
 
-        if (moved.stream().noneMatch(SimulatedNode::ready)) {
-            cluster.heal();
-        }
+        assertThat(moved).noneMatch(SimulatedNode::ready);
+        cluster.heal();
+        moved.forEach(SimulatedNode::kill);
+        moved.forEach(OldCopies::startRestored);
         assertThat(read("a", DISK)).as("the count after the move back").isEqualTo(2);
     }
 
@@ -469,7 +467,7 @@ class OldMachinesTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void aNodeThatWasForcedToStopGoesOnWithThoseThatOutlivedIt(int seats) {
-        start(1, seats);
+        startTrustingDisks(1, seats);
         List<SimulatedNode> majority = cluster.nodes().subList(0, seats / 2 + 1);
         cluster.nodesExcept(majority).forEach(SimulatedNode::kill);
         signalTwice(majority.getFirst());
@@ -498,7 +496,6 @@ class OldMachinesTest {
     }
 
     @Test
-    @KnownBug(journal = "a-second-signal-leaves-folders-trusted", failsWith = "the left folder and the lost seat")
     void aNodeThatWasDeclaredLostDoesNotConfirmTheFolderThatWasLeft() {
         start(1, 3);
         List<SimulatedNode> moved = cluster.nodes().subList(0, 2);
@@ -536,7 +533,7 @@ class OldMachinesTest {
 
         assertThat(moved).noneMatch(SimulatedNode::ready);
         assertThat(moved.getFirst().node().cluster().status().waitingFor())
-                .contains("a planned stop that left no majority", "twinlog seats lost n3");
+                .contains("after a restart", "twinlog seats lost n3");
     }
 
     @Test
@@ -564,28 +561,8 @@ class OldMachinesTest {
     }
 
     @Test
-    void aNodeThatStopsBeforeItIsUpAgainCountsOnNoSilentSeat() {
-        start(1, 3);
-        List<SimulatedNode> moved = cluster.nodes().subList(0, 2);
-        askToStop(moved.getFirst());
-        SimulatedNode restarted = moved.getLast();
-        restarted.kill();
-        restarted.start();
-        cluster.await(
-                "its disk takes part",
-                () -> restarted.node().cluster().status().disk().term() != 0);
-        askToStop(restarted);
-        cluster.await("it has stopped", () -> !restarted.running());
-
-        moveAndMoveBack(moved);
-
-        assertThat(moved).noneMatch(SimulatedNode::ready);
-    }
-
-    @Test
-    @KnownBug(journal = "a-restart-in-an-outage-waits-for-every-seat", failsWith = "the majority that is back")
     void aPlannedRestartDuringAnOutageLeavesAMajorityEnough() {
-        start(1, 3);
+        startTrustingDisks(1, 3);
         List<SimulatedNode> back = stopTheLastNodeInAnOutage();
 
         back.forEach(SimulatedNode::start);
@@ -620,7 +597,7 @@ class OldMachinesTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 1, 23})
     void anIntactNodeKeepsItsVoteAgainstAMajorityOfOldCopies(long seed) {
-        start(seed, 3);
+        startTrustingDisks(seed, 3);
         List<SimulatedNode> moved = cluster.nodes().subList(0, 2);
         SimulatedNode intact = cluster.nodes().getLast();
         moved.forEach(SimulatedNode::kill);
@@ -641,7 +618,7 @@ class OldMachinesTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void anIntactNodeKeepsItsVoteThoughEveryNodeStartsAgain(boolean metBefore) {
-        start(1, 3);
+        startTrustingDisks(1, 3);
         List<SimulatedNode> moved = cluster.nodes().subList(0, 2);
         moved.forEach(SimulatedNode::kill);
         List<Runnable> newMachines = moveAndMoveBack(moved);
@@ -693,7 +670,15 @@ class OldMachinesTest {
     }
 
     private void start(long seed, int seats) {
-        cluster = SimulatedCluster.start(seed, seats);
+        commitOnce(SimulatedCluster.start(seed, seats));
+    }
+
+    private void startTrustingDisks(long seed, int seats) {
+        commitOnce(SimulatedCluster.start(seed, seats, true));
+    }
+
+    private void commitOnce(SimulatedCluster started) {
+        cluster = started;
         cluster.await(increment(connectAndCreateTables(cluster), "a", DISK, MEMORY));
         cluster.runFor(SECOND);
     }

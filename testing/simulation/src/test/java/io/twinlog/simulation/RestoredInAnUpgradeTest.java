@@ -128,7 +128,7 @@ class RestoredInAnUpgradeTest {
 
     private void restart(List<SimulatedNode> nodes) {
         nodes.forEach(SimulatedNode::kill);
-        nodes.forEach(SimulatedNode::start);
+        nodes.forEach(nodes.size() < all.size() ? SimulatedNode::startTrustingDisks : SimulatedNode::start);
         cluster.awaitReady(nodes);
     }
 

@@ -6,7 +6,6 @@ import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.Boots;
 import io.twinlog.core.cluster.messages.DiskReport;
-import io.twinlog.core.cluster.messages.DiskTestimony.Trust;
 import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.core.cluster.messages.Sighting;
 import io.twinlog.raft.Configuration;
@@ -15,7 +14,6 @@ import io.twinlog.raft.Position;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +32,6 @@ final class BootCheck {
     private final Context context;
     private final Peers peers;
     private final Boots boots;
-    private final List<String> known;
 
     BootCheck(Context context, Peers peers, Identity booted, Configuration voters, List<Sighting> sightings) {
         this.context = context;
@@ -42,38 +39,16 @@ final class BootCheck {
         this.disk = new Member(context.name(), booted.diskId());
         this.boots = booted.boots();
         this.begunAt = context.now();
-        this.known = Stream.of(
+        List<String> known = Stream.of(
                         peers.seatsAndForeseen().stream(),
                         Objects.requireNonNull(booted.charter()).seats().stream()
                                 .map(Seat::name),
                         voters.members().stream().map(Member::seat),
-                        sightings.stream()
-                                .filter(seen -> seen.acknowledged() > 0)
-                                .map(seen -> seen.disk().seat()))
+                        sightings.stream().map(seen -> seen.disk().seat()))
                 .flatMap(seats -> seats)
                 .toList();
-        Predicate<String> heardOf = seat -> known.contains(seat)
-                || sightings.stream().anyMatch(seen -> seen.disk().seat().equals(seat));
         this.amongStrangers =
-                voters.contains(disk) && !Roster.first(context.settings.seats()).hasMajority(heardOf);
-    }
-
-    /**
-     * Whether a listed seat may have been added since this folder was copied. A name that the folder knows is taken for a
-     * removed seat's, unless a folder is known to be old: the name may have been given again.
-     */
-    boolean mayBeNew(String seat, boolean old) {
-        return old || !known.contains(seat);
-    }
-
-    /** The listed seats that may be new, beyond the roster. The other seats' settings may be as old as their folders. */
-    List<String> strangersToTell() {
-        boolean anyOld = witnesses().stream()
-                .anyMatch(peer -> peer.report().diskTestimony().trust() == Trust.OLD);
-        List<String> seated = peers.seatsNotRemoved();
-        return Seat.names(context.settings.seats()).stream()
-                .filter(seat -> !seated.contains(seat) && mayBeNew(seat, anyOld))
-                .toList();
+                voters.contains(disk) && !Roster.first(context.settings.seats()).hasMajority(known::contains);
     }
 
     /** Why the disk must be an old copy, or null. A node that was out of reach at the start may tell much later. */

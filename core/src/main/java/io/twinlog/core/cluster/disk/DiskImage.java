@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param tail the stored entries after the applied one, or null if the stored log does not lead up to that
  * @param tailIsPartial whether the tail is only the beginning of more than fits in memory. Then all of it may be applied
  * @param condemnedDisk the id of a disk whose tables were found to differ from a majority's, or zero
+ * @param suspect whether the disk has the mark {@link LogKeys#SUSPECT}
  */
 record DiskImage(
         @Nullable Identity identity,
@@ -35,7 +36,8 @@ record DiskImage(
         List<StoredRow> engineState,
         @Nullable List<Entry> tail,
         boolean tailIsPartial,
-        long condemnedDisk) {
+        long condemnedDisk,
+        boolean suspect) {
 
     List<Entry> entries() {
         return tail == null ? List.of() : tail;

@@ -56,7 +56,8 @@ final class DiskLoader {
                 LogKeys.FLUSH_COUNT,
                 LogKeys.FORK,
                 LogKeys.COMMITTED,
-                LogKeys.CONDEMNED);
+                LogKeys.CONDEMNED,
+                LogKeys.SUSPECT);
         logStore.get(
                 logKeys,
                 log -> tableStore.get(
@@ -106,7 +107,8 @@ final class DiskLoader {
                                         tailAfter(applied.position(), logStart.position(), entries),
                                         tailIsPartial,
                                         decode(log.get(8).or(tables::getLast), ByteSource::readLong)
-                                                .orElse(0L));
+                                                .orElse(0L),
+                                        log.get(9).isPresent());
                             } catch (MalformedException malformed) {
                                 damaged.accept(String.valueOf(malformed.getMessage()));
                                 return;

@@ -2,6 +2,7 @@ package io.twinlog.core.cluster.disk;
 
 import io.twinlog.core.cluster.DiskMachine;
 import io.twinlog.core.cluster.ForeignFolderException;
+import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
@@ -64,7 +65,6 @@ public final class DiskSide {
     private @Nullable BootCheck bootCheck;
     private boolean bootAccepted;
     private @Nullable DiskMember member;
-    private boolean used;
     private boolean joining;
     private int storedLevel;
     private @Nullable Replay replay;
@@ -118,7 +118,9 @@ public final class DiskSide {
     public Vouching vouching(boolean led) {
         long highestEpoch = trust.tally.highestEpoch();
         return new Vouching(
-                member != null && !trust.inDoubt() && !trust.barred(),
+                member != null && trust.confirmed(),
+                member != null && trust.speaksForMajority(member.group.raft),
+                context.settings.trustDisks(),
                 !context.roster().equals(storedRoster()),
                 trust.wantedEntry(),
                 eraEnds(),
@@ -127,8 +129,12 @@ public final class DiskSide {
                 true);
     }
 
+    /** The listed seats beyond the roster. The other seats' settings may be as old as their folders. */
     public List<String> strangers() {
-        return bootCheck == null ? List.of() : bootCheck.strangersToTell();
+        List<String> seated = peers.seatsNotRemoved();
+        return Seat.names(context.settings.seats()).stream()
+                .filter(seat -> !seated.contains(seat))
+                .toList();
     }
 
     /** Null unless the disk has been read, and belongs to the cluster's history. */
@@ -319,19 +325,6 @@ public final class DiskSide {
         long next = member.poll();
         boolean fetching = raft.needsCopy() && !writeFailure.lasts();
         return fetching ? Math.min(next, seeker.poll(raft, fetched -> install(fetched, raft.ballot()))) : next;
-    }
-
-    /**
-     * For a planned stop that may leave no majority. The folders may now be moved and used elsewhere, unseen by any node that
-     * could tell this one later. So its next start is checked as one after a reboot is. A disk that this process has not
-     * used stays as the last one left it.
-     *
-     * @param watched whether the rest of a majority runs on, and so can tell after all
-     */
-    public void park(boolean watched) {
-        if (used) {
-            trust.tally.park(watched);
-        }
     }
 
     /**
@@ -614,7 +607,6 @@ public final class DiskSide {
                 Objects.requireNonNull(context.charter()),
                 Objects.requireNonNull(image),
                 trust.tally);
-        used = true;
         trust.onMemberStarted(member.group.raft);
         image = null;
         checkedLog = null;

@@ -7,8 +7,10 @@ import io.twinlog.core.cluster.messages.DiskTestimony;
 import io.twinlog.core.cluster.messages.DiskTestimony.Trust;
 import io.twinlog.core.cluster.messages.Report;
 import io.twinlog.core.port.NodeLog;
+import io.twinlog.core.port.WriteBatch;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Position;
+import io.twinlog.raft.Progress;
 import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftLog;
 import java.util.List;
@@ -47,8 +49,8 @@ public final class DiskTrust {
     private boolean outnumbered;
     private boolean electable;
     private boolean pardoned;
-    /** Whether the doubt comes only from a stop that other nodes outlived. */
-    private boolean watched;
+    /** Whether the disk has the mark {@link LogKeys#SUSPECT}, which outlasts this machine's count. */
+    private boolean suspect;
     /** The first term of the era that this disk went on in, or zero. It spreads as a fence does. */
     private long eraTerm;
 
@@ -82,6 +84,28 @@ public final class DiskTrust {
 
     boolean inDoubt() {
         return doubt != null;
+    }
+
+    boolean confirmed() {
+        return !inDoubt() && !barred();
+    }
+
+    /** Whether this node leads, and a majority of confirmed disks has stored all that it has committed. */
+    boolean speaksForMajority(Raft raft) {
+        if (!raft.isLeader() || !confirmed()) {
+            return false;
+        }
+        List<Member> confirmed = peers.present().stream()
+                .filter(peer ->
+                        peer.heardSinceBreak() && peer.report().vouching().confirmed())
+                .map(Peer::disk)
+                .toList();
+        List<Member> storing = raft.progress().stream()
+                .filter(progress -> progress.acknowledged() >= raft.log().commitIndex())
+                .map(Progress::member)
+                .filter(confirmed::contains)
+                .toList();
+        return raft.log().configuration().hasQuorum(voter -> voter.equals(raft.self()) || storing.contains(voter));
     }
 
     boolean mayTakePart() {
@@ -135,7 +159,7 @@ public final class DiskTrust {
         awaited = List.of();
         pardoned = false;
         Tally.Verdict verdict = tally.judge(booted, image.flushCount());
-        watched = verdict == Tally.Verdict.WATCHED && !boot.amongStrangers;
+        suspect = image.suspect();
         if (barred()) {
             return;
         }
@@ -148,8 +172,7 @@ public final class DiskTrust {
         } else if (verdict == Tally.Verdict.CURRENT && !boot.amongStrangers) {
             tally.vouchFor(booted, image.flushCount());
         } else {
-            LOG.info("This machine cannot vouch for the disk, so the other seats are asked");
-            tally.forget();
+            LOG.info("The other seats are asked whether this node's disk is current");
             doubt = new Doubt(context, trust == Trust.OLD);
         }
     }
@@ -173,6 +196,7 @@ public final class DiskTrust {
     }
 
     Fate reviewBarred(BootCheck boot, RaftLog log) {
+        markSuspect(true);
         Hearing hearing = hear(boot, log);
         if (hearing.goesOnWithoutUs()) {
             return Fate.REBUILD;
@@ -238,27 +262,55 @@ public final class DiskTrust {
         peers.heard().stream().filter(Peer::inOurCluster).forEach(peer -> help(peer.report(), raft));
         if (doubt != null) {
             Hearing hearing = hear(boot, raft.log());
-            doubt.review(hearing, raft);
-            awaited = doubt.awaited();
-            // Nothing says that this disk is old, but only the seats that were declared lost could rule it out.
-            // A memory log that still has a leader is not given up for that: its members have watched the disks.
-            if (doubt.restsOnOperatorsWord()
-                    && !pardoned
-                    && trust == Trust.SOUND
-                    && !hearing.goesOnWithoutUs()
-                    && !hearing.anyoneLed()) {
-                leaveTheLostHistory(hearing, raft.term());
-                raft.advanceTerm(eraTerm);
-            }
-            pardoned = doubt.restsOnOperatorsWord();
-            if (doubt.isOver(raft) || (watched && hearing.sawNoOtherBootSince(tally.epochAtStart()))) {
-                LOG.info("This node's disk holds all that it may have forgotten");
+            if (isTakenOnTrust(boot, hearing) || reviewDoubt(doubt, hearing, raft)) {
+                LOG.info("This node's disk counts as current");
+                markSuspect(false);
                 startAfresh();
                 raft.setVotingFloor(Position.START);
                 tally.vouchFor(disk, member.flushCount());
+                context.requestReview();
             }
         }
         member.group.touch();
+    }
+
+    /** A seat without the setting would count this disk as a witness, so all that answer must have it. */
+    private boolean isTakenOnTrust(BootCheck boot, Hearing hearing) {
+        return context.settings.trustDisks()
+                && !suspect
+                && !boot.amongStrangers
+                && hearing.soundMajority()
+                && peers.expected().stream()
+                        .filter(Peer::heard)
+                        .allMatch(peer -> peer.report().vouching().trustsDisks());
+    }
+
+    /** Returns whether the doubt is over. */
+    private boolean reviewDoubt(Doubt open, Hearing hearing, Raft raft) {
+        open.review(hearing, raft);
+        awaited = open.awaited();
+        // Nothing says that this disk is old, but only the seats that were declared lost could rule it out.
+        // A memory log that still has a leader is not given up for that: its members have watched the disks.
+        if (open.restsOnOperatorsWord()
+                && !pardoned
+                && trust == Trust.SOUND
+                && !hearing.goesOnWithoutUs()
+                && !hearing.anyoneLed()) {
+            leaveTheLostHistory(hearing, raft.term());
+            raft.advanceTerm(eraTerm);
+        }
+        pardoned = open.restsOnOperatorsWord();
+        return open.isOver(raft);
+    }
+
+    private void markSuspect(boolean marked) {
+        if (marked != suspect) {
+            suspect = marked;
+            WriteBatch mark = marked
+                    ? new WriteBatch().put(LogKeys.SUSPECT, new byte[] {1})
+                    : new WriteBatch().delete(LogKeys.SUSPECT);
+            context.ports.logStore().write(mark, true, () -> {});
+        }
     }
 
     private void help(Report doubting, Raft raft) {

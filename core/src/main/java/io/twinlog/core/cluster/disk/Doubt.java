@@ -70,7 +70,7 @@ final class Doubt {
             lowerFloor(found);
         });
         boolean overlap = !needsEveryone && hearing.floorFromOverlap(0).isPresent();
-        if (overlap && !mayTakePart()) {
+        if (!needsEveryone && !mayTakePart()) {
             followMarker(hearing);
         }
         if (overlap && fence == 0 && isStuckFor(timeBeforeFence(hearing))) {

@@ -44,8 +44,8 @@ final class Hearing {
     private final List<String> seats;
     private final Log own;
     private final boolean amongStrangers;
-    /** The seats that the settings or another seat name, and that may have been added since this folder was copied. */
-    private final List<String> strangers;
+    /** The seats that the settings or another seat name. Any may have been added since this folder was copied. */
+    private final List<String> listed;
 
     private final Predicate<Peer> knowsOurBoot;
     private final List<String> declaredLost;
@@ -82,8 +82,7 @@ final class Hearing {
         Stream<String> told = answering.stream()
                 .filter(peer -> seats.contains(peer.seat) && !peer.hasOtherHistory())
                 .flatMap(peer -> laterSeats(peer.report()));
-        this.strangers = Stream.concat(Seat.names(context.settings.seats()).stream(), told)
-                .filter(seat -> boot.mayBeNew(seat, trust == Trust.OLD))
+        this.listed = Stream.concat(Seat.names(context.settings.seats()).stream(), told)
                 .toList();
         // A minority cannot go on whatever it is told, and must not remember a word that it could not act on.
         this.declaredLost = !declared.isEmpty() && canElect() ? declared : List.of();
@@ -176,16 +175,11 @@ final class Hearing {
      * can tell then, and one seat's are enough.
      */
     private List<String> listedSeatsToAsk(Configuration voters) {
-        if (amongStrangers
-                || !overlapsEveryMajority(witnesses.stream().map(Peer::disk).toList(), voters.voters())) {
-            return Stream.concat(Seat.names(context.settings.seats()).stream(), strangers.stream())
-                    .toList();
-        }
         List<Member> confirmed = witnesses.stream()
                 .filter(peer -> peer.report().vouching().confirmed())
                 .map(Peer::disk)
                 .toList();
-        return overlapsEveryMajority(confirmed, voters.voters()) ? List.of() : strangers;
+        return !amongStrangers && overlapsEveryMajority(confirmed, voters.voters()) ? List.of() : listed;
     }
 
     /** Names the peers whose logs are ahead of ours, but whose disks cannot flush an election. */
@@ -215,11 +209,22 @@ final class Hearing {
         return floorFromOverlap(report -> report.diskTestimony().term() >= fence);
     }
 
-    /** @param marker an entry that its leader appended after this boot, and that a witness must have stored in its term */
+    /**
+     * The floor, once enough confirmed disks have stored the marker in its term. Their leader may speak for them, so that
+     * one cut link keeps nobody out.
+     *
+     * @param marker an entry that its leader appended after this boot
+     */
     Optional<Position> floorFromMarker(Position marker) {
-        return floorFromOverlap(report -> report.diskTestimony().term() == marker.term()
+        Predicate<Report> stored = report -> report.diskTestimony().term() == marker.term()
                 && report.disk().last().term() == marker.term()
-                && report.disk().acknowledged() >= marker.index());
+                && report.disk().acknowledged() >= marker.index();
+        return floorFromOverlap(stored)
+                .or(() -> witnesses.stream()
+                        .filter(peer -> !amongStrangers && knowsOurBoot.test(peer))
+                        .filter(peer -> peer.report().vouching().speaksForMajority() && stored.test(peer.report()))
+                        .map(leader -> newest(List.of(own, Log.of(leader))).last())
+                        .findAny());
     }
 
     /**

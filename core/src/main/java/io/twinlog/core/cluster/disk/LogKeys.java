@@ -19,6 +19,8 @@ final class LogKeys {
     static final byte[] FORK = {0, 'f'};
     /** The id of this disk, once its tables have been found to differ from a majority's. */
     static final byte[] CONDEMNED = {0, 'd'};
+    /** Present from when the disk is found or said to be an old copy until the other seats have confirmed it. */
+    static final byte[] SUSPECT = {0, 'o'};
 
     static final byte[] ENTRIES_START = {1};
     static final byte[] ENTRIES_END = {2};

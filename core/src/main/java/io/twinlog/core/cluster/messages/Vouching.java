@@ -9,6 +9,8 @@ import java.util.List;
  * What a disk's word is worth to others, and what it needs of the leader. It ends a report, where 0.4.0 ignores it.
  *
  * @param confirmed whether the disk is known to have forgotten nothing. Only then can it vouch for another.
+ * @param speaksForMajority whether the sender leads, and a majority of confirmed disks has stored all that it has committed
+ * @param trustsDisks whether the sender runs with {@code --trust-disks}
  * @param hearsay whether the sender has its roster only from others. Its lineage then says nothing of that roster
  * @param wantedEntry an index that the leader's log must reach before this disk's doubt can end, or zero
  * @param eraEnds the last entry of the sender's log before each era that it has entered
@@ -18,6 +20,8 @@ import java.util.List;
  */
 public record Vouching(
         boolean confirmed,
+        boolean speaksForMajority,
+        boolean trustsDisks,
         boolean hearsay,
         long wantedEntry,
         List<Position> eraEnds,
@@ -30,10 +34,14 @@ public record Vouching(
 
     private static final int HEARSAY = 4;
     private static final int HAS_EPOCH = 8;
+    private static final int SPEAKS_FOR_MAJORITY = 16;
+    private static final int TRUSTS_DISKS = 32;
 
     void write(ByteSink out) {
         boolean hasMore = !eraEnds.isEmpty() || wallMillis != 0;
         out.writeByte((confirmed ? CONFIRMED : 0)
+                | (speaksForMajority ? SPEAKS_FOR_MAJORITY : 0)
+                | (trustsDisks ? TRUSTS_DISKS : 0)
                 | (hasMore ? HAS_MORE : 0)
                 | (hearsay ? HEARSAY : 0)
                 | (forgottenEpoch != 0 ? HAS_EPOCH : 0));
@@ -49,12 +57,14 @@ public record Vouching(
     /** A node of 0.4.0 does not say. Its doubt is over once it has caught up with a leader. */
     static Vouching read(ByteSource in, Standing standing) {
         if (!in.hasRemaining()) {
-            return new Vouching(standing.diskCaughtUp(), false, 0, List.of(), 0, 0, false);
+            return new Vouching(standing.diskCaughtUp(), false, false, false, 0, List.of(), 0, 0, false);
         }
         int flags = in.readByte();
         boolean hasMore = (flags & HAS_MORE) != 0;
         return new Vouching(
                 (flags & CONFIRMED) != 0,
+                (flags & SPEAKS_FOR_MAJORITY) != 0,
+                (flags & TRUSTS_DISKS) != 0,
                 (flags & HEARSAY) != 0,
                 in.readVarLong(),
                 hasMore ? in.readList(RaftCodec::readPosition) : List.of(),

@@ -69,7 +69,7 @@ final class DiskWaits {
                     + " lack. Bring them back, or give up any such commits with: " + command;
         }
         return ". Too few seats have confirmed that the disks of " + waiting
-                + " are current, which they must after a reboot, or a planned stop that left no majority."
+                + " are current, which they must after a restart."
                 + " Bringing back " + seats
                 + " ends the wait. So does this command, which loses nothing unless a data folder is an old copy or"
                 + " the wrong one: " + command;

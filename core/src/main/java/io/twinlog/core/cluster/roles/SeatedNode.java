@@ -134,22 +134,12 @@ final class SeatedNode implements Participant {
         stopGuard.wish(
                 () -> {
                     stopping = true;
-                    parkUnlessSpare();
                     mayGo.run();
                 },
                 staysAt);
     }
 
-    private void parkUnlessSpare() {
-        if (stopGuard.mayEndTheMajority()) {
-            disk.park(stopGuard.isOutlived());
-        }
-    }
-
     void handOver(Runnable done) {
-        if (stopGuard.waits()) {
-            parkUnlessSpare();
-        }
         stopping = true;
         stopBy = context.now() + 2 * context.pace.patience();
         handedOver = done;

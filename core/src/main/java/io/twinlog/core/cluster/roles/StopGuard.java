@@ -54,20 +54,6 @@ final class StopGuard {
         return mayGo != null;
     }
 
-    /**
-     * Whether a node that goes now, in its turn or by force, has not been shown to be spare. Clusters that need every seat
-     * anyway do not count.
-     */
-    boolean mayEndTheMajority() {
-        return context.roster().allSeats().size() >= FEWEST_SEATS
-                && (waits() || departure == Departure.WITH_ALL || !canGoOn(peer -> !claims(peer)));
-    }
-
-    /** Whether the others that run on make a majority with this node, once it is back. */
-    boolean isOutlived() {
-        return departure != Departure.WITH_ALL && withThisNodeAMajority(StopGuard::holdsTables);
-    }
-
     /** The action must make the node say that it is stopping, before it sends another report. */
     void wish(Runnable whenSpare, Predicate<String> staysAt) {
         this.staysAt = staysAt;
@@ -104,9 +90,14 @@ final class StopGuard {
         return Survivors.canElect(
                 context.roster(),
                 peers.present().stream()
-                        .filter(StopGuard::holdsTables)
+                        .filter(StopGuard::counts)
                         .filter(stays)
                         .collect(Collectors.toMap(peer -> peer.seat, Peer::report)));
+    }
+
+    /** Only a majority of confirmed disks can vouch for this node's when it is back. */
+    private static boolean counts(Peer peer) {
+        return holdsTables(peer) && peer.report().vouching().confirmed();
     }
 
     private static boolean holdsTables(Peer peer) {
@@ -186,7 +177,7 @@ final class StopGuard {
 
     private void explain() {
         List<String> absent = peers.seated().stream()
-                .filter(peer -> !holdsTables(peer) || claims(peer))
+                .filter(peer -> !counts(peer) || claims(peer))
                 .map(peer -> peer.seat)
                 .toList();
         List<String> why = absent.isEmpty() ? List.of("the others to reach each other") : absent;

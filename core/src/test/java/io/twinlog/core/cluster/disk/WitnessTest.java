@@ -90,7 +90,7 @@ class WitnessTest {
                 new DiskTestimony(1, DiskTestimony.Trust.SOUND, 0, List.of(), List.of()),
                 0,
                 "",
-                new Vouching(true, false, 0, List.of(), 0, 0, false),
+                new Vouching(true, false, false, false, 0, List.of(), 0, 0, false),
                 Departure.NONE,
                 false,
                 context.pace.silence(),

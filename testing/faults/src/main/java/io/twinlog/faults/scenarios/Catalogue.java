@@ -13,6 +13,7 @@ public final class Catalogue {
             "freeze-lock-manager",
             "cut-off-lock-manager",
             "power-loss",
+            "power-loss-strict",
             "power-loss-in-german",
             "dead-proxies",
             "new-addresses",

@@ -5,7 +5,10 @@ import static io.twinlog.faults.stage.BrokenExpectation.expect;
 import io.twinlog.faults.stage.Stage;
 import java.util.List;
 
-/** The network makes running nodes look dead, or nodes come back elsewhere. None of these may reset the memory tables. */
+/**
+ * The network makes running nodes look dead, or nodes come back elsewhere. None of these may reset the memory tables. A bare
+ * majority trusts its disks here, since it could otherwise decide nothing, rightly or wrongly.
+ */
 final class MiddleboxFaults {
     /** Well short of the 30 seconds for which a JVM would repeat the old address. */
     private static final double STALE_NAME_SECONDS = 20;
@@ -15,12 +18,14 @@ final class MiddleboxFaults {
                             "rejecting-firewall",
                             "connections to a running minority are refused, and one more restarts",
                             MiddleboxFaults::rejectingFirewall)
-                    .cutting(),
+                    .cutting()
+                    .trustingDisks(),
             Scenario.of(
                             "dead-proxies",
                             "the proxies in front of a running minority die, and one more restarts",
                             MiddleboxFaults::deadProxies)
-                    .cutting(),
+                    .cutting()
+                    .trustingDisks(),
             Scenario.of(
                             "new-addresses",
                             "each node in turn restarts at a new address, under the same host name",

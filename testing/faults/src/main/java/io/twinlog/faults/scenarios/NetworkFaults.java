@@ -32,6 +32,9 @@ final class NetworkFaults {
                             "silent-and-restarted",
                             "a minority is silent and one more restarts; the status must say so",
                             NetworkFaults::silentAndRestarted)
+                    .cutting()
+                    .trustingDisks(),
+            Scenario.of("silent-and-strict", "the same without --trust-disks", NetworkFaults::silentAndRestarted)
                     .cutting(),
             Scenario.of("detour", "clients reach every node but the lock manager", NetworkFaults::detour)
                     .cutting(),

@@ -106,7 +106,7 @@ final class OldDisks {
         stage.seats().forEach(stage.disks()::reboot);
     }
 
-    private static void expectWait(Stage stage, List<String> waiting, List<String> awaited) {
+    static void expectWait(Stage stage, List<String> waiting, List<String> awaited) {
         List<String> sorted = awaited.stream().sorted().toList();
         stage.await(
                 () -> waiting.stream().allMatch(node -> awaitedBy(stage, node).equals(sorted)),

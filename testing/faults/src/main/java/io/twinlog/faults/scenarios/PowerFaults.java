@@ -27,10 +27,17 @@ final class PowerFaults {
                     "the same, and the lock manager survives",
                     stage -> stage.nodes().start(losePower(stage, false))),
             loss("power-loss-one-by-one", "they return one at a time", PowerFaults::oneByOne),
-            loss("power-loss-some-return", "one returns; the others were seen to die", PowerFaults::oneReturns),
-            loss("power-loss-in-german", "the same, with the system's messages in German", PowerFaults::inGerman),
+            loss("power-loss-some-return", "one returns; the others were seen to die", PowerFaults::oneReturns)
+                    .trustingDisks(),
+            loss("power-loss-in-german", "the same, with the system's messages in German", PowerFaults::inGerman)
+                    .trustingDisks(),
             loss("power-loss-declared", "one returns; the others are silent until declared lost", PowerFaults::declared)
-                    .cutting(),
+                    .cutting()
+                    .trustingDisks(),
+            loss(
+                    "power-loss-strict",
+                    "one returns, and without --trust-disks waits until the others are declared lost",
+                    PowerFaults::oneWaits),
             loss("power-loss-twice", "another majority goes during the recovery", PowerFaults::twice),
             loss("restart-all", "every node is killed", stage -> stage.nodes().restart(stage.seats())),
             Scenario.of("rolling-restart", "SIGTERM to each in turn", stage -> rolling(stage, true)),
@@ -71,6 +78,15 @@ final class PowerFaults {
         stage.expectCommits();
         stage.note("commits again %.1f s after the start"
                 .formatted(stage.chronicle().now() - started));
+    }
+
+    private static void oneWaits(Stage stage) {
+        List<String> victims = losePower(stage, true);
+        List<String> absent = victims.subList(1, victims.size());
+        stage.nodes().start(victims.subList(0, 1));
+        OldDisks.expectWait(stage, stage.others(absent), absent);
+        stage.declareLost(absent);
+        stage.expectCommits();
     }
 
     private static void inGerman(Stage stage) {

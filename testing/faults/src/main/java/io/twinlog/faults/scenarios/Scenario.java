@@ -8,17 +8,23 @@ import java.util.function.Consumer;
  *
  * @param resets whether the epoch must rise; otherwise it must stay
  * @param cuts whether it needs links that can be cut
+ * @param trustsDisks whether the nodes run with {@code --trust-disks}
  */
-public record Scenario(String name, String summary, boolean resets, boolean cuts, Consumer<Stage> script) {
+public record Scenario(
+        String name, String summary, boolean resets, boolean cuts, boolean trustsDisks, Consumer<Stage> script) {
     static Scenario of(String name, String summary, Consumer<Stage> script) {
-        return new Scenario(name, summary, false, false, script);
+        return new Scenario(name, summary, false, false, false, script);
     }
 
     Scenario resetting() {
-        return new Scenario(name, summary, true, cuts, script);
+        return new Scenario(name, summary, true, cuts, trustsDisks, script);
     }
 
     Scenario cutting() {
-        return new Scenario(name, summary, resets, true, script);
+        return new Scenario(name, summary, resets, true, trustsDisks, script);
+    }
+
+    Scenario trustingDisks() {
+        return new Scenario(name, summary, resets, cuts, true, script);
     }
 }

@@ -25,6 +25,7 @@ import java.util.random.RandomGenerator;
 public final class Stage implements AutoCloseable {
     private static final Duration COMMIT_LIMIT = Duration.ofSeconds(20);
     private static final Duration READY_LIMIT = Duration.ofMinutes(2);
+    private static final String TRUST_DISKS = "--trust-disks";
 
     private final Site site;
     private final LocalCluster cluster;
@@ -39,6 +40,7 @@ public final class Stage implements AutoCloseable {
     private final List<String> notes = new ArrayList<>();
     private List<String> seats;
     private long seatedAt;
+    private boolean trustDisks;
 
     /** Starts the cluster, and returns when it commits. */
     public Stage(Site site, Chronicle chronicle, History history, long seed) {
@@ -224,6 +226,25 @@ public final class Stage implements AutoCloseable {
         List<String> taken = List.copyOf(notes);
         notes.clear();
         return taken;
+    }
+
+    /** Restarts the nodes in turn, unless they already run with that setting. */
+    public void setTrustDisks(boolean wanted) {
+        if (wanted == trustDisks) {
+            return;
+        }
+        trustDisks = wanted;
+        for (String seat : seats) {
+            List<String> flags = new ArrayList<>(nodes.spec(seat).flags());
+            flags.remove(TRUST_DISKS);
+            if (wanted) {
+                flags.add(TRUST_DISKS);
+            }
+            nodes.define(nodes.spec(seat).withFlags(flags));
+            nodes.stop(List.of(seat));
+            nodes.start(List.of(seat));
+            awaitReady(List.of(seat));
+        }
     }
 
     /** Undoes every fault, and waits until each seat is ready. */

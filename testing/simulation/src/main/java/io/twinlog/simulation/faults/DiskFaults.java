@@ -131,7 +131,7 @@ final class DiskFaults {
     }
 
     private boolean putBack(SimulatedNode node, Copy copy) {
-        boolean flagged = dice.chance(0.2);
+        boolean flagged = dice.chance(0.2) || node.settings().cluster().trustDisks();
         if (isOfAnotherCluster(copy) || !operator.tryToRollBack(node)) {
             return false;
         }

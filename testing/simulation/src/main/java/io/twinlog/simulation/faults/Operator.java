@@ -291,6 +291,7 @@ public final class Operator {
                     SimulatedCluster.seats(seated),
                     was.replica(),
                     was.diskRestored(),
+                    was.trustDisks(),
                     was.timing(),
                     was.loss(),
                     was.sizes(),

@@ -69,7 +69,7 @@ public final class SeededRun {
     private SeededRun(long seed, World world) {
         this.world = world;
         dice = world.dice().fork();
-        setup = Setup.choose(dice);
+        setup = Setup.choose(dice, trustsDisks(seed));
         world.trace().note("* {}", setup);
         cluster = new SimulatedCluster(world, setup.seats(), setup::configure);
         cluster.network().setWeather(setup.weather());
@@ -110,6 +110,11 @@ public final class SeededRun {
     /** Another seed in eight has rows that expire, and keyed requests, which rest on them. */
     static boolean hasExpiry(long seed) {
         return seed % 8 == 1;
+    }
+
+    /** One seed in three runs with {@code --trust-disks}. */
+    private static boolean trustsDisks(long seed) {
+        return seed % 3 == 2;
     }
 
     public static Verdict run(long seed, Trace trace) {

@@ -22,6 +22,7 @@ import java.util.List;
 record Setup(
         int seats,
         int replicas,
+        boolean trustDisks,
         List<FaultKind> faults,
         List<Feature> features,
         Weather weather,
@@ -33,13 +34,14 @@ record Setup(
         int racks,
         EngineSettings engine) {
 
-    static Setup choose(Dice dice) {
+    static Setup choose(Dice dice, boolean trustDisks) {
         Duration silence = dice.nextBoolean() ? Timing.DEFAULT.silence() : Duration.ofMillis(200);
         List<FaultKind> faults =
                 List.copyOf(dice.some(List.of(FaultKind.values()), dice.pick(1, 2, 3, 4, 5, 7, 10, 99)));
         return new Setup(
                 dice.pick(1, 3, 3, 3, 3, 3, 3, 5, 5, 5, 5, 9),
                 dice.pick(0, 0, 0, 0, 0, 1, 1, 3),
+                trustDisks,
                 faults,
                 Arrays.stream(Feature.values()).filter(_ -> dice.chance(0.7)).toList(),
                 new Weather(dice.spread(100 * MICROSECOND, 5 * MILLISECOND), 0, 0, 0),
@@ -92,7 +94,8 @@ record Setup(
 
     NodeSettings configure(ClusterSettings node) {
         String rack = racks == 0 ? "" : "rack-" + Math.floorMod(node.name().hashCode(), racks);
-        return new NodeSettings(node.with(timing).with(sizes).with(links.inRack(rack)), engine);
+        return new NodeSettings(
+                node.withTrustDisks(trustDisks).with(timing).with(sizes).with(links.inRack(rack)), engine);
     }
 
     boolean dropsSessions() {

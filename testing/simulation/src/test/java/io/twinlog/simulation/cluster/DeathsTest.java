@@ -12,7 +12,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What counts as evidence that a silent seat has lost its memory, and what only looks like it. */
+/**
+ * What counts as evidence that a silent seat has lost its memory, and what only looks like it. The nodes trust their disks,
+ * since a bare majority with a restarted member could otherwise decide nothing.
+ */
 class DeathsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -143,6 +146,7 @@ class DeathsTest {
 
     private static ToyCluster settled(long seed, int seats, Proxy proxy) {
         ToyCluster all = new ToyCluster(seed, seats);
+        all.trustDisks();
         all.nodes.forEach(node -> all.network.setProxy(node.host, proxy));
         all.nodes.forEach(ToyNode::start);
         all.awaitReady(all.nodes);

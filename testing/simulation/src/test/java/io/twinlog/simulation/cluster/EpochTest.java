@@ -9,9 +9,9 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** When the memory tables are reset, and when they must not be. */
+/** When the memory tables are reset, and when they must not be. {@code RestartedDisksTest} covers nodes that trust no disk. */
 class EpochTest {
-    private final ToyCluster all = ToyCluster.running(2, 9);
+    private final ToyCluster all = new ToyCluster(2, 9).trustDisks().start();
     private final ToyNode leader = all.leader();
     private final List<ToyNode> five = all.followers().subList(0, 5);
     private final List<ToyNode> four = five.subList(0, 4);

@@ -38,10 +38,19 @@ final class ToyCluster {
     }
 
     static ToyCluster running(long seed, int seats) {
-        ToyCluster cluster = new ToyCluster(seed, seats);
-        cluster.nodes.forEach(ToyNode::start);
-        cluster.awaitReady(cluster.nodes);
-        return cluster;
+        return new ToyCluster(seed, seats).start();
+    }
+
+    ToyCluster start() {
+        nodes.forEach(ToyNode::start);
+        awaitReady(nodes);
+        return this;
+    }
+
+    /** Gives every node {@code --trust-disks}, for its next starts. */
+    ToyCluster trustDisks() {
+        nodes.forEach(node -> node.settings = node.settings.withTrustDisks(true));
+        return this;
     }
 
     static List<Seat> seats(List<ToyNode> seated) {

@@ -197,7 +197,7 @@ class ExpiryTest extends EngineScenario {
         cluster.nodes().getFirst().host().jumpWallClock(YEAR_MILLIS);
         List<SimulatedNode> back =
                 cluster.nodesExcept(otherReturns ? List.of() : cluster.nodes().subList(1, 2));
-        back.forEach(SimulatedNode::start);
+        back.forEach(otherReturns ? SimulatedNode::start : SimulatedNode::startTrustingDisks);
         cluster.awaitReady(back);
         cluster.runFor(5 * SECOND);
         assertThat(count(DISK, "a")).isOne();
