@@ -1,8 +1,8 @@
 package io.twinlog.client;
 
 import io.twinlog.client.core.Call;
-import io.twinlog.client.core.Catalog;
 import io.twinlog.client.core.ClientCore;
+import io.twinlog.client.core.Names;
 import io.twinlog.client.core.Statement;
 import io.twinlog.client.core.Timing;
 import io.twinlog.client.port.Driver;
@@ -219,9 +219,9 @@ record Calls(
         }
 
         @Override
-        protected void done(Reply.Done done, Catalog.Names names) {
+        protected void done(Reply.Done done, Names names) {
             Result result = new Result(done, names, statement());
-            if (names.isInDoubt() && statement() != null) {
+            if (names.isLate() && statement() != null) {
                 LateNames.settle(Calls.this, deadline(), result, named -> answer(named, null));
             } else {
                 answer(result, null);

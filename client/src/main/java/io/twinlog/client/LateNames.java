@@ -1,37 +1,36 @@
 package io.twinlog.client;
 
 import io.twinlog.client.core.Call;
-import io.twinlog.client.core.Catalog;
+import io.twinlog.client.core.Names;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.KeptResults;
 import io.twinlog.protocol.Schema;
-import io.twinlog.protocol.StepResult;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
-/** Finds the names for the rows of an answer that was lost while the schema changed. The nodes remember their recent changes. */
+/** Asks the nodes for the tables of a late answer, if they may have changed since and did not come with it. */
 final class LateNames {
     private LateNames() {}
 
     /** If no node can tell, the result stays as it is, and reading a row whose names are in doubt throws. */
     static void settle(Calls calls, long deadline, Result result, Consumer<Result> then) {
-        List<Integer> ids = result.steps().stream()
-                .flatMap(LateNames::tableOfRows)
-                .distinct()
+        Names names = result.names();
+        List<Integer> ids = KeptResults.tablesToName(result.steps()).stream()
+                .filter(names::isInDoubt)
                 .toList();
         if (ids.isEmpty()) {
             then.accept(result);
             return;
         }
-        Catalog catalog = calls.client().catalog;
+
         ask(
                 calls,
                 deadline,
                 new Command.ReadPastTables(result.version(), ids, List.of()),
                 tables -> then.accept(
-                        tables.map(known -> result.with(catalog.namesOf(known))).orElse(result)));
+                        tables.map(known -> result.with(names.withPast(known))).orElse(result)));
     }
 
     /** Yields nothing if no node can tell by the deadline, or a second after the lock manager could not. */
@@ -50,14 +49,5 @@ final class LateNames {
                 terms,
                 (tables, error) -> then.accept(
                         Optional.ofNullable(tables).map(known -> Schema.read(new ByteSource(known.encoded())))));
-    }
-
-    private static Stream<Integer> tableOfRows(StepResult step) {
-        if (step instanceof StepResult.OneRow one && one.row() != null) {
-            return Stream.of(one.tableId());
-        } else if (step instanceof StepResult.Tally tally) {
-            return Stream.of(tally.tableId());
-        }
-        return step instanceof StepResult.Rows page ? Stream.of(page.tableId()) : Stream.empty();
     }
 }

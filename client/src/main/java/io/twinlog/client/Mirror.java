@@ -3,6 +3,7 @@ package io.twinlog.client;
 import io.twinlog.client.core.ClientCore;
 import io.twinlog.client.core.Timing;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
@@ -57,7 +58,7 @@ public final class Mirror implements AutoCloseable {
             Table table = TwinlogException.translating(() -> schema.table(name));
             Mirror mirror = new Mirror(calls, name, prefix);
             mirror.mailbox.execute(() -> {
-                mirror.follow(table);
+                mirror.follow(table, schema);
                 mirror.awaitFirstFill();
             });
             return mirror.firstFilled;
@@ -144,10 +145,11 @@ public final class Mirror implements AutoCloseable {
         return whole ? "the cluster is out of reach, or changes come too slowly" : "it is listing the table again";
     }
 
-    private void follow(Table table) {
+    private void follow(Table table, Schema schema) {
         Updates updates = new Updates();
         try {
-            feed = new MirrorFeed(calls, table, prefix, mailbox, currency, updates);
+            feed = new MirrorFeed(
+                    calls, table, schema.identities().of(table.id()).madeIn(), prefix, mailbox, currency, updates);
         } catch (TwinlogException unfit) {
             updates.onEnded(unfit);
         }
@@ -189,7 +191,8 @@ public final class Mirror implements AutoCloseable {
         if (feed != null) {
             currency.measure();
         } else {
-            calls.core().catalog().newest().find(name).ifPresent(this::follow);
+            Schema newest = calls.core().catalog().newest();
+            newest.find(name).ifPresent(table -> follow(table, newest));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.twinlog.client;
 
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
@@ -8,7 +9,6 @@ import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -39,16 +39,15 @@ final class MirrorFeed {
 
     /** A new copy, made of pages from different moments, and whole once the watch has passed the last of them. */
     private final class Listing {
-        final RowMap rows = new RowMap(table, calls.client().catalog);
+        final RowMap rows = new RowMap(table, MirrorFeed.this::newestDefinition);
 
         /** The watch has the last word on these keys, whatever a page says. */
         final Set<RowMap.Key> changed = new HashSet<>();
 
         /** Its scan names columns, so it holds only while they keep these names. */
-        final Table named =
-                Objects.requireNonNullElse(calls.client().catalog.newest().withId(table.id()), table);
+        final Table named = newestDefinition();
 
-        final Scan.Origin origin = Scan.Origin.of(named, null, 0);
+        final Scan.Origin origin = Scan.Origin.of(named, madeIn, null, 0);
         final Scan scan =
                 Scan.of(table.name()).prefix(leadingColumns(named, prefix)).limit(PAGE_ROWS);
 
@@ -58,6 +57,7 @@ final class MirrorFeed {
 
     private final Calls calls;
     private final Table table;
+    private final long madeIn;
     private final Mailbox mailbox;
     private final Currency currency;
     private final Listener listener;
@@ -76,19 +76,39 @@ final class MirrorFeed {
     private boolean everWhole;
     private boolean closed;
 
-    MirrorFeed(Calls calls, Table table, List<Value> prefix, Mailbox mailbox, Currency currency, Listener listener) {
+    MirrorFeed(
+            Calls calls,
+            Table table,
+            long madeIn,
+            List<Value> prefix,
+            Mailbox mailbox,
+            Currency currency,
+            Listener listener) {
         this.calls = calls;
         this.table = table;
+        this.madeIn = madeIn;
         this.mailbox = mailbox;
         this.currency = currency;
         this.listener = listener;
-        this.rows = new RowMap(table, calls.client().catalog);
+        this.rows = new RowMap(table, this::newestDefinition);
         this.prefix = prefix;
         this.listing = new Listing();
         this.progressedAt = calls.timing().now();
         this.askedAt = progressedAt;
         var unused = Watch.open(calls, table.name(), prefix, null, mailbox, this::onEventOrTear)
                 .whenCompleteAsync(this::onWatchStarted, mailbox);
+    }
+
+    private Table newestDefinition() {
+        Schema newest = calls.client().catalog.newest();
+        return isIn(newest) ? newest.table(table.name()) : table;
+    }
+
+    private boolean isIn(Schema schema) {
+        return schema.find(table.name())
+                        .filter(found -> found.id() == table.id())
+                        .isPresent()
+                && !HistoryId.differ(madeIn, schema.identities().of(table.id()).madeIn());
     }
 
     private static Columns leadingColumns(Table table, List<Value> prefix) {
@@ -222,7 +242,7 @@ final class MirrorFeed {
             return;
         } else if (failure != null) {
             onPageFailed(into, asked, TwinlogException.unwrap(failure));
-        } else if (schema.withId(table.id()) == null) {
+        } else if (!isIn(schema)) {
             end(TwinlogException.of(ErrorCode.NO_SUCH_TABLE, "the table " + table.name() + " was dropped"));
         } else {
             listAgain(watchedThrough);

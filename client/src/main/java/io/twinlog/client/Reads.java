@@ -26,7 +26,7 @@ public final class Reads {
     public CompletableFuture<Result> runAsync(Prepared program, Arguments arguments) {
         CompletableFuture<Result> read = calls.call(read(program, arguments), program.statement, false, calls.terms());
         SchemaGuard guard = program.guard;
-        return guard == null ? read : read.thenApply(result -> guard.check(result, result.schemaAsServed()));
+        return guard == null ? read : read.thenApply(guard::check);
     }
 
     public void run(Prepared program, Arguments arguments, Callback callback) {
@@ -100,7 +100,7 @@ public final class Reads {
             byte[] last = page.last();
             return last == null
                     ? CompletableFuture.completedFuture(counted)
-                    : countOn(scan.after(result.tableAsServed(page.tableId()), last, result.epoch()), counted);
+                    : countOn(scan.after(result, page.tableId(), last), counted);
         });
     }
 

@@ -278,7 +278,7 @@ final class RequestRecord {
         steps.forEach(step -> Results.write(results, step));
         return Result.kept(
                 new Reply.Done(0, version.epoch(), version.position(), results.toByteArray()),
-                catalog.namesOf(kept.namesUnder(catalog.newest())));
+                row.names().under(kept.namesUnder(row.names().schemaAsServed())));
     }
 
     static Columns refusal(TwinlogException error) {

@@ -1,6 +1,6 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Catalog;
+import io.twinlog.client.core.Names;
 import io.twinlog.client.core.Statement;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Fingerprint;
@@ -23,7 +23,7 @@ public final class Result {
     private static final Comparator<StepResult> BY_STEP = Comparator.comparingInt(StepResult::step);
 
     private final Reply.Done done;
-    private final Catalog.Names names;
+    private final Names names;
     /** The program that gave it, if that is known. */
     private final @Nullable Statement statement;
 
@@ -33,15 +33,15 @@ public final class Result {
     /** Decoded on first use. Threads may race to do it, and get equal immutable lists. */
     private @Nullable List<StepResult> steps;
 
-    Result(Reply.Done done, Catalog.Names names) {
+    Result(Reply.Done done, Names names) {
         this(done, names, null);
     }
 
-    Result(Reply.Done done, Catalog.Names names, @Nullable Statement statement) {
+    Result(Reply.Done done, Names names, @Nullable Statement statement) {
         this(done, names, statement, statement != null && statement.mayWrite());
     }
 
-    private Result(Reply.Done done, Catalog.Names names, @Nullable Statement statement, boolean ofWrite) {
+    private Result(Reply.Done done, Names names, @Nullable Statement statement, boolean ofWrite) {
         this.ofWrite = ofWrite;
         this.statement = statement;
         this.done = done;
@@ -49,11 +49,11 @@ public final class Result {
     }
 
     /** The answer that the record of a keyed write has kept. */
-    static Result kept(Reply.Done done, Catalog.Names names) {
+    static Result kept(Reply.Done done, Names names) {
         return new Result(done, names, null, true);
     }
 
-    Result with(Catalog.Names others) {
+    Result with(Names others) {
         return new Result(done, others, statement, ofWrite);
     }
 
@@ -140,6 +140,15 @@ public final class Result {
         return names.tableAsServed(id);
     }
 
+    /** What the next page of a scan by this index, or by the key, must have in common with one among {@link #steps}. */
+    public Scan.Origin originOf(int tableId, @Nullable String index) {
+        return Scan.Origin.of(names, tableId, index, epoch());
+    }
+
+    Names names() {
+        return names;
+    }
+
     Schema schemaAsServed() {
         return names.schemaAsServed();
     }
@@ -165,7 +174,7 @@ public final class Result {
 
     byte[] encodedForCheck() {
         ByteSink results = new ByteSink(done.result().length + Long.BYTES).writeRaw(done.result());
-        return Fingerprint.addSchemaRevision(results, names.schema()).toByteArray();
+        return Fingerprint.addSchema(results, names.schema()).toByteArray();
     }
 
     private @Nullable StepResult find(RangeStep step) {

@@ -1,6 +1,6 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Catalog;
+import io.twinlog.client.core.Names;
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
@@ -18,12 +18,12 @@ public final class Row {
     private static final int NARROW_COLUMNS = 16;
 
     private final int tableId;
-    private final Catalog.Names names;
+    private final Names names;
     private final StoredRow stored;
     /** Decoded on first use. Threads may race to do it, and get equal immutable lists. */
     private @Nullable List<Value> columns;
 
-    Row(int tableId, Catalog.Names names, StoredRow stored) {
+    Row(int tableId, Names names, StoredRow stored) {
         this.tableId = tableId;
         this.names = names;
         this.stored = stored;
@@ -38,16 +38,22 @@ public final class Row {
         return names.table(tableId);
     }
 
+    Scan.Origin origin(@Nullable String index, long epoch) {
+        return Scan.Origin.of(names, tableId, index, epoch);
+    }
+
     Table tableAsServed() {
         return names.tableAsServed(tableId);
     }
 
-    boolean isNamedBy(Catalog.Names others) {
-        return names.equals(others);
+    Names names() {
+        return names;
     }
 
-    Row with(Catalog.Names others) {
-        return new Row(tableId, others, stored);
+    /** This one, if it has them already. */
+    Row withNewestNames() {
+        Names newest = names.newest();
+        return newest.equals(names) ? this : new Row(tableId, newest, stored);
     }
 
     public StoredRow stored() {

@@ -1,9 +1,7 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Catalog;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Keys;
-import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.wire.Texts;
@@ -18,6 +16,7 @@ import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Rows by encoded key, for any number of threads. Only a key of several columns has prefixes, and pays for order. */
@@ -47,13 +46,11 @@ final class RowMap {
     private final Table table;
     private final Map<Key, Row> rows;
 
-    private final Catalog catalog;
-    private volatile Catalog.Names names;
+    private final Supplier<Table> newest;
 
-    RowMap(Table table, Catalog catalog) {
+    RowMap(Table table, Supplier<Table> newest) {
         this.table = table;
-        this.catalog = catalog;
-        names = catalog.namesOf(catalog.newest());
+        this.newest = newest;
         rows = table.keyColumns() == 1 ? new ConcurrentHashMap<>() : new ConcurrentSkipListMap<>();
     }
 
@@ -63,10 +60,7 @@ final class RowMap {
             throw TwinlogException.of(
                     ErrorCode.BAD_REQUEST,
                     "the key of table " + table.name() + " needs column "
-                            + newestNames()
-                                    .table(table.id())
-                                    .columnAt(key.size())
-                                    .name());
+                            + newest.get().columnAt(key.size()).name());
         }
         return get(new Key(encode(key)));
     }
@@ -78,23 +72,11 @@ final class RowMap {
 
     /** The copy follows the table's columns, but a row that has been given out never changes. */
     private Row withNewestNames(Key key, Row row) {
-        Catalog.Names newest = newestNames();
-        if (row.isNamedBy(newest)) {
-            return row;
+        Row renamed = row.withNewestNames();
+        if (!renamed.names().equals(row.names())) {
+            rows.replace(key, row, renamed);
         }
-        Row renamed = row.with(newest);
-        rows.replace(key, row, renamed);
         return renamed;
-    }
-
-    private Catalog.Names newestNames() {
-        Catalog.Names known = names;
-        Schema newest = catalog.newest();
-        if (known.schema().revision() != newest.revision()) {
-            known = catalog.namesOf(newest);
-            names = known;
-        }
-        return known;
     }
 
     private byte[] encode(List<Value> leading) {
@@ -109,7 +91,7 @@ final class RowMap {
     }
 
     void put(Row row) {
-        rows.put(Key.of(row), row.with(newestNames()));
+        rows.put(Key.of(row), row.withNewestNames());
     }
 
     void remove(Row row) {

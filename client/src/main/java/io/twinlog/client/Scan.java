@@ -1,7 +1,9 @@
 package io.twinlog.client;
 
+import io.twinlog.client.core.Names;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
@@ -34,16 +36,18 @@ public record Scan(
     /**
      * Where the earlier pages came from. A page from anywhere else, or in another order, would skip rows or join those of two tables.
      *
+     * @param madeIn the history that made the table, or zero if that is not known
      * @param order a checksum of the columns that the pages went by, each with its name and its slot
      * @param epoch zero if the rows outlive a reset
      */
-    public record Origin(String table, @Nullable String index, int tableId, long order, long epoch) {
-        /** Stands for an order that is not known, and so is not checked. */
-        public static final long ANY_ORDER = -1;
+    public record Origin(String table, @Nullable String index, int tableId, long madeIn, long order, long epoch) {
+        static Origin of(Names names, int tableId, @Nullable String index, long epoch) {
+            return of(names.tableAsServed(tableId), names.madeIn(tableId), index, epoch);
+        }
 
-        public static Origin of(Table table, @Nullable String index, long epoch) {
+        public static Origin of(Table table, long madeIn, @Nullable String index, long epoch) {
             boolean inMemory = table.definition().storage() == Storage.MEMORY;
-            return new Origin(table.name(), index, table.id(), orderOf(table, index), inMemory ? epoch : 0);
+            return new Origin(table.name(), index, table.id(), madeIn, orderOf(table, index), inMemory ? epoch : 0);
         }
 
         /** Those of the program's scans and counts. */
@@ -71,13 +75,13 @@ public record Scan(
         /** Throws a {@link Failure} unless the pages can go on under this schema. */
         public void check(Schema schema) {
             Table found = schema.table(table);
-            checkTable(found.id());
+            checkTable(found.id(), schema);
             checkOrder(found);
         }
 
         void checkPage(int foundTableId, Result page) {
             TwinlogException.translating(() -> {
-                checkTable(foundTableId);
+                checkTable(foundTableId, page.schemaAsServed());
                 if (epoch != 0 && page.epoch() != epoch) {
                     throw ErrorCode.WRONG_EPOCH.failure(
                             "the table " + table + " was emptied by a reset while it was being listed");
@@ -87,15 +91,16 @@ public record Scan(
             });
         }
 
-        public void checkTable(int foundTableId) {
-            if (foundTableId != tableId) {
+        public void checkTable(int foundTableId, Schema schema) {
+            if (foundTableId != tableId
+                    || HistoryId.differ(madeIn, schema.identities().of(tableId).madeIn())) {
                 throw ErrorCode.NO_SUCH_TABLE.failure(
                         "the table " + table + " was dropped and made again while it was being listed");
             }
         }
 
         private void checkOrder(Table found) {
-            if (order == ANY_ORDER || order == orderOf(found, index)) {
+            if (order == orderOf(found, index)) {
                 return;
             }
             throw index == null
@@ -158,7 +163,7 @@ public record Scan(
         for (String column : ordering) {
             position = position.and(column, of.valueAt(values, of.slotOf(column)));
         }
-        return new Scan(table, index, prefix, from, to, position, limit, Origin.of(of, index, epoch));
+        return new Scan(table, index, prefix, from, to, position, limit, last.origin(index, epoch));
     }
 
     Scan withOrigin(Origin required) {
@@ -166,13 +171,14 @@ public record Scan(
     }
 
     /** Continues after a page of a count. */
-    Scan after(Table of, byte[] last, long epoch) {
+    Scan after(Result page, int tableId, byte[] last) {
+        Table of = page.tableAsServed(tableId);
         Columns position = Columns.NONE;
         for (Map.Entry<String, Value> column :
                 TwinlogException.translating(() -> of.positionOf(index, last)).entrySet()) {
             position = position.and(column.getKey(), column.getValue());
         }
-        return new Scan(table, index, prefix, from, to, position, limit, Origin.of(of, index, epoch));
+        return new Scan(table, index, prefix, from, to, position, limit, page.originOf(tableId, index));
     }
 
     Step.Scan toStep(boolean quiet) {

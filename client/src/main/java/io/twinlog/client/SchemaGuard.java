@@ -3,7 +3,6 @@ package io.twinlog.client;
 import io.twinlog.client.core.Call;
 import io.twinlog.client.core.Statement;
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Command;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs a program only under a schema that a test accepts. The client's own may be of any age, so the transaction begins by
  * checking that the schema which was tested is still the one in force. It scans an empty range, whose result depends on nothing
- * but the table's id, and a {@link Step.Check} compares that result together with the schema's revision.
+ * but the table's id, and a {@link Step.Check} compares that result together with the schema's revision and history.
  */
 final class SchemaGuard {
     private record Checking(Column firstOfKey, Statement statement) {}
@@ -54,12 +53,12 @@ final class SchemaGuard {
     }
 
     /** For a program that has only read, or has run under locks and has yet to commit. */
-    Result check(Result result, Schema newest) {
+    Result check(Result result) {
         if (epoch != 0 && result.epoch() != epoch) {
             throw emptied();
         }
         return TwinlogException.translating(() -> {
-            test.accept(newest);
+            test.accept(result.schemaAsServed());
             return result;
         });
     }
@@ -83,7 +82,7 @@ final class SchemaGuard {
 
     private CompletableFuture<Result> runUnderCurrent(Calls calls, Arguments arguments, Call.Terms terms) {
         return calls.call(new Command.ReadSchema(), null, false, terms).thenCompose(result -> {
-            Schema current = Schema.read(new ByteSource(result.encoded()));
+            Schema current = result.schemaAsServed();
             return TwinlogException.translating(() -> runUnder(current, calls, arguments, terms));
         });
     }
@@ -93,7 +92,7 @@ final class SchemaGuard {
         Table table = schema.table(tableName);
         ByteSink seen = new ByteSink();
         Results.writeRows(seen, 0, table.id(), List.of(), false);
-        Fingerprint.addSchemaRevision(seen, schema);
+        Fingerprint.addSchema(seen, schema);
         ByteSink all = new ByteSink();
         new Fingerprint().write(seen.array(), seen.size(), all);
         Statement checked = checkingFor(table);

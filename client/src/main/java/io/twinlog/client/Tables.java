@@ -168,11 +168,7 @@ public final class Tables {
     }
 
     public CompletableFuture<Schema> schemaAsync() {
-        return calls.call(new Command.ReadSchema()).thenApply(result -> {
-            Schema schema = Schema.read(new ByteSource(result.encoded()));
-            calls.core().catalog().learn(schema);
-            return schema;
-        });
+        return calls.call(new Command.ReadSchema()).thenApply(Result::schemaAsServed);
     }
 
     /** The time that the deadlines in the table's hidden column {@link Table#TTL} go by. It need not be near that of any wall clock. */

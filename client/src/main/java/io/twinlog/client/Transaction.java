@@ -121,9 +121,7 @@ public final class Transaction {
         }
         return inTurn(() -> guard == null
                 ? attempt.read(piece, 0)
-                : attempt.read(piece, 0)
-                        .thenApply(result ->
-                                guard.check(result, calls.client().catalog.newest())));
+                : attempt.read(piece, 0).thenApply(result -> guard.check(result)));
     }
 
     /** Sends a program with the commit, as the transaction's last steps. Nothing may follow it. */

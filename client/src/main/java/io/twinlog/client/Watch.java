@@ -1,6 +1,6 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Catalog;
+import io.twinlog.client.core.Names;
 import io.twinlog.client.core.Subscription;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
@@ -80,7 +80,7 @@ public final class Watch implements AutoCloseable {
         }
     }
 
-    private WatchEvent decodeOr(WatchEvent gap, Reply.Changes batch, Catalog.Names names) {
+    private WatchEvent decodeOr(WatchEvent gap, Reply.Changes batch, Names names) {
         try {
             return decode(batch, names);
         } catch (OutOfMemoryError full) {
@@ -89,7 +89,7 @@ public final class Watch implements AutoCloseable {
         }
     }
 
-    private WatchEvent decode(Reply.Changes batch, Catalog.Names names) {
+    private WatchEvent decode(Reply.Changes batch, Names names) {
         List<WatchEvent.Change> changes = new ArrayList<>(batch.changes().size());
         for (Reply.Change change : batch.changes()) {
             changes.add(new WatchEvent.Change(
@@ -101,7 +101,7 @@ public final class Watch implements AutoCloseable {
         return new WatchEvent.Changes(changes, batch.through());
     }
 
-    private static @Nullable Row row(Catalog.Names names, int tableId, byte[] key, byte @Nullable [] value) {
+    private static @Nullable Row row(Names names, int tableId, byte[] key, byte @Nullable [] value) {
         return value == null ? null : new Row(tableId, names, new StoredRow(key, value));
     }
 
@@ -116,7 +116,7 @@ public final class Watch implements AutoCloseable {
 
         @Override
         public void onChanges(Reply.Changes batch, Schema schema, Runnable finished) {
-            Catalog.Names names = calls.core().catalog().namesOf(schema);
+            Names names = calls.core().catalog().namesOf(schema);
             WatchEvent gap = new WatchEvent.Gap(batch.through());
             mailbox.execute(() -> {
                 try {

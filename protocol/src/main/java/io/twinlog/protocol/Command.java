@@ -73,7 +73,7 @@ public sealed interface Command {
 
     /**
      * Starts a stream of {@link Reply.Changes} that carry this call's sequence number. The answer's version is where
-     * the stream starts.
+     * the stream starts, and its result a {@link WatchTarget}.
      *
      * @param prefix leading key columns, or none
      * @param after null for changes after every transaction acknowledged before this call

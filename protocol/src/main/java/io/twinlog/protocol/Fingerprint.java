@@ -20,6 +20,13 @@ public final class Fingerprint {
         return results.size() == 0 ? results : results.writeVarLong(schema.revision());
     }
 
+    /** The same with the schema's history too, if that is known. Another history may have used the same revision. */
+    public static ByteSink addSchema(ByteSink results, Schema schema) {
+        long history = schema.history().random();
+        addSchemaRevision(results, schema);
+        return results.size() == 0 || history == 0 ? results : results.writeLong(history);
+    }
+
     /** Appends the fingerprint of the first {@code length} bytes, as a value. */
     public void write(byte[] results, int length, ByteSink out) {
         out.writeByte(Values.BYTES);

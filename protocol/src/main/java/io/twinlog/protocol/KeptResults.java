@@ -50,10 +50,7 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
 
     /** What to append to these results, so that their columns keep the names of their time. */
     public static byte[] tablesOf(byte[] results, Schema schema) {
-        List<Table> tables = Results.read(results).stream()
-                .filter(KeptResults::hasColumns)
-                .map(KeptResults::tableIdOf)
-                .distinct()
+        List<Table> tables = tablesToName(Results.read(results)).stream()
                 .flatMap(id -> Stream.ofNullable(schema.withId(id)))
                 .toList();
         ByteSink out = new ByteSink();
@@ -67,6 +64,15 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
             }
         }
         return out.toByteArray();
+    }
+
+    /** The ids of the tables whose definitions it takes to read these results. */
+    public static List<Integer> tablesToName(List<StepResult> steps) {
+        return steps.stream()
+                .filter(KeptResults::hasColumns)
+                .map(KeptResults::tableIdOf)
+                .distinct()
+                .toList();
     }
 
     private static long indexedSlots(Table table) {
@@ -223,7 +229,7 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
         Map<Integer, Table> named = new TreeMap<>();
         now.tables().forEach(table -> named.put(table.id(), table));
         tables.forEach(table -> named.put(table.id(), lessDropped(table, named.getOrDefault(table.id(), table))));
-        return new Schema(now.revision(), now.nextId(), List.copyOf(named.values()));
+        return new Schema(now.revision(), now.nextId(), List.copyOf(named.values()), now.identities());
     }
 
     /** A table as it was, without the columns that it has lost since, whose values are blank wherever they leave a node. */

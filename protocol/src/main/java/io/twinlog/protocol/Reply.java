@@ -36,6 +36,12 @@ public sealed interface Reply {
     /** The position is the transaction's own if it wrote; otherwise that of the last write before it. */
     record Done(long sequence, long epoch, long position, byte[] result) implements Reply {}
 
+    /**
+     * From version 5. It comes just before a {@link Done} that is given again from its record, and has those of its tables that
+     * have changed since, as they were. A node leaves it out if it does not know them, or if the connection is congested.
+     */
+    record AnswerTables(long sequence, Schema tables) implements Reply {}
+
     record Failed(long sequence, long epoch, ErrorCode code, String message) implements Reply {}
 
     /** Answers a ping. Every connection also gets one, unasked, when the node enters a new epoch. */

@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Every table at one moment, in the order of their ids.
  *
- * @param revision grows with each change
+ * @param revision grows with each change. It says nothing beside that of another {@linkplain HistoryId history}
  * @param nextId the id of the next table or index
  */
-public record Schema(long revision, int nextId, List<Table> tables) {
+public record Schema(long revision, int nextId, List<Table> tables, Identities identities) {
     /** Lower ids are kept for the store's own tables. */
     public static final int FIRST_TABLE_ID = 8;
 
@@ -21,12 +21,28 @@ public record Schema(long revision, int nextId, List<Table> tables) {
         tables = List.copyOf(tables);
     }
 
+    public Schema(long revision, int nextId, List<Table> tables) {
+        this(revision, nextId, tables, Identities.NONE);
+    }
+
     /** Some tables that belong to no one revision, to name the columns of rows by. */
     public static Schema ofOnly(List<Table> tables) {
         return new Schema(
                 0,
                 FIRST_TABLE_ID,
                 tables.stream().sorted(Comparator.comparingInt(Table::id)).toList());
+    }
+
+    public Schema with(Identities others) {
+        return new Schema(revision, nextId, tables, others);
+    }
+
+    public HistoryId history() {
+        return identities.history();
+    }
+
+    public Schema in(HistoryId history) {
+        return with(identities.in(history));
     }
 
     public Optional<Table> find(String name) {
@@ -57,7 +73,10 @@ public record Schema(long revision, int nextId, List<Table> tables) {
     /** The schema as clients get it. Every credential may see it, whatever tables that credential may read. */
     public Schema withoutRowData() {
         return new Schema(
-                revision, nextId, tables.stream().map(Schema::withoutRowData).toList());
+                revision,
+                nextId,
+                tables.stream().map(Schema::withoutRowData).toList(),
+                identities.since(Identities.NONE));
     }
 
     private static Table withoutRowData(Table table) {
@@ -69,7 +88,7 @@ public record Schema(long revision, int nextId, List<Table> tables) {
     }
 
     public void write(ByteSink out) {
-        out.writeVarLong(revision).writeVarLong(nextId).writeList(tables, Table::write);
+        identities.write(out.writeVarLong(revision)).writeVarLong(nextId).writeList(tables, Table::write);
     }
 
     /** The size of the tables' definitions together. */
@@ -84,6 +103,8 @@ public record Schema(long revision, int nextId, List<Table> tables) {
     }
 
     public static Schema read(ByteSource in) {
-        return new Schema(in.readVarLong(), in.readVarInt(), in.readList(Table::read));
+        long revision = in.readVarLong();
+        Identities identities = Identities.read(in);
+        return new Schema(revision, in.readVarInt(), in.readList(Table::read), identities);
     }
 }

@@ -7,6 +7,7 @@ import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Footprint;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -92,7 +93,7 @@ public abstract class Call extends Flight {
     }
 
     /** Exactly one of this and {@link #failed} is called, on the event thread. Neither may throw. */
-    protected abstract void done(Reply.Done done, Catalog.Names names);
+    protected abstract void done(Reply.Done done, Names names);
 
     protected abstract void failed(Reply.Failed failed);
 
@@ -201,22 +202,29 @@ public abstract class Call extends Flight {
                 .isPresent();
     }
 
+    /** @param served the schema that came before the answer */
+    final Names namesOf(Reply.Done done, Schema served, Catalog catalog) {
+        if (command instanceof Command.Local && !(command instanceof Command.Read read && !read.stale())) {
+            return catalog.namesOf(takesLaterNames(served) ? sentUnder : served, served);
+        }
+        catalog.confirm(served, sentUnder.history());
+        Version version = new Version(done.epoch(), done.position());
+        boolean isLate = served.identities().hasRevisions()
+                ? served.identities().lastChange().compareTo(version) > 0
+                : resent && served.revision() > sentUnder.revision();
+        Names names = catalog.namesOf(served);
+        return isLate ? names.ofLateAnswer(version, sentUnder) : names;
+    }
+
     /**
      * A node that is behind the schema which the caller knew gives old values, but under the names that the caller means, if it
      * has not taken one of the program's for another column's.
      */
-    final void onDone(Reply.Done done, Connection from, Catalog catalog) {
-        Schema last = from.schema().revision() > sentUnder.revision() || wasTakenOtherwise(from.schema())
-                ? from.schema()
-                : sentUnder;
-        done(done, catalog.namesBetween(resent ? sentUnder : last, last, from.schema()));
-    }
-
-    private boolean wasTakenOtherwise(Schema served) {
+    private boolean takesLaterNames(Schema served) {
         return served.revision() < sentUnder.revision()
-                && command instanceof Command.Read
+                && !served.history().differsFrom(sentUnder.history())
                 && statement != null
-                && MovedNames.areUsedBy(statement.program(), served, sentUnder);
+                && !MovedNames.areUsedBy(statement.program(), served, sentUnder);
     }
 
     void fail(ErrorCode code, String message) {

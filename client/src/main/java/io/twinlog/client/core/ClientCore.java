@@ -59,7 +59,7 @@ public final class ClientCore {
         session = new Session(timing, locator, catalog, this::nextSequence, this::onRefused);
         localCalls = new LocalCalls(timing, nodes, locator, catalog, this::nextSequence, session, this::onRefused);
         watches = new Watches(
-                timing, nodes, this::nextSequence, settings.holdings().changes());
+                timing, nodes, catalog, this::nextSequence, settings.holdings().changes());
         transactions = new OpenTransactions(driver, timing);
         ticker = new Alarm(driver, timing, this::tick);
         retryAlarm = new Alarm(driver, timing, this::retryDue);
@@ -311,6 +311,8 @@ public final class ClientCore {
             } else if (reply instanceof Reply.Changes changes) {
                 watches.onChanges(changes);
                 wake();
+            } else if (reply instanceof Reply.AnswerTables tables) {
+                session.onTables(tables);
             } else if (reply instanceof Reply.WatchedTable watched) {
                 watches.onTable(watched);
             } else if (reply instanceof Reply.WatchEnded ended) {

@@ -43,6 +43,7 @@ final class Session {
     private long lastSequence;
     private long sentAgainThrough;
     private Request.@Nullable FirstSent known;
+    private Reply.@Nullable AnswerTables answerTables;
     private long highestSettled;
     private int unconfirmed;
     private long unconfirmedResultBytes;
@@ -186,16 +187,26 @@ final class Session {
      * since.
      */
     void onDone(Reply.Done done, Connection manager) {
+        Reply.AnswerTables tables = answerTables;
+        answerTables = null;
         Call call = settle(done.sequence());
         noteRan(call);
         if (call != null) {
             unconfirmedResultBytes += done.result().length;
-            if (call.resent && manager.schema().revision() > call.sentUnder.revision()) {
+            Names names = call.namesOf(done, manager.schema(), catalog);
+            if (names.isLate()) {
+                names = tables != null && tables.sequence() == done.sequence()
+                        ? names.withPast(tables.tables())
+                        : names;
                 holdConfirmations();
             }
-            call.onDone(done, manager, catalog);
+            call.done(done, names);
             afterAnswer();
         }
+    }
+
+    void onTables(Reply.AnswerTables answer) {
+        answerTables = answer;
     }
 
     void holdConfirmations() {

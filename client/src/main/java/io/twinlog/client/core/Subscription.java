@@ -1,9 +1,11 @@
 package io.twinlog.client.core;
 
+import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.WatchTarget;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +43,7 @@ public final class Subscription {
     @Nullable
     Connection connection;
 
-    /** The table as its node last gave it for this watch. Null before it has, and a node of 0.4.0 never does. */
+    /** The table as its node last gave it for this watch. Null before it has. */
     @Nullable
     Schema names;
 
@@ -49,7 +51,19 @@ public final class Subscription {
     boolean toldOfLoss;
 
     long sequence;
-    int tableId;
+
+    /** The table that it follows. That is settled by its first changes, reset or gap. */
+    WatchTarget target = WatchTarget.UNKNOWN;
+
+    /** The table that its present node has started it on. Another node may still know an earlier one of that name. */
+    WatchTarget offered = WatchTarget.UNKNOWN;
+
+    /** The history of the last node that took it. */
+    HistoryId history = HistoryId.UNKNOWN;
+
+    /** The history that the client knew when it last asked a node for it. */
+    HistoryId askedIn = HistoryId.UNKNOWN;
+
     int gapsInARow;
     boolean started;
 

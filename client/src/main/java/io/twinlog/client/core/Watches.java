@@ -2,15 +2,18 @@ package io.twinlog.client.core;
 
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.WatchTarget;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** Keeps each watch flowing from some node, with no change skipped in silence and none repeated. */
@@ -20,15 +23,17 @@ public final class Watches {
 
     private final Timing timing;
     private final Nodes nodes;
+    private final Catalog catalog;
     private final LongSupplier sequences;
     private final ChangeRoom unread;
     private final List<Subscription> all = new ArrayList<>();
     private final Map<Long, Subscription> bySequence = new HashMap<>();
 
-    Watches(Timing timing, Nodes nodes, LongSupplier sequences, ChangeRoom unread) {
+    Watches(Timing timing, Nodes nodes, Catalog catalog, LongSupplier sequences, ChangeRoom unread) {
         this.unread = unread;
         this.timing = timing;
         this.nodes = nodes;
+        this.catalog = catalog;
         this.sequences = sequences;
     }
 
@@ -84,6 +89,7 @@ public final class Watches {
             watch.tried = Tried.NONE;
         } else {
             watch.connection = connection;
+            watch.askedIn = catalog.newest().history();
             watch.sequence = sequences.getAsLong();
             bySequence.put(watch.sequence, watch);
             connection.watches++;
@@ -136,18 +142,29 @@ public final class Watches {
 
     boolean onDone(Reply.Done done) {
         Subscription watch = bySequence.isEmpty() ? null : bySequence.get(done.sequence());
-        if (watch != null) {
-            watch.tried = Tried.NONE;
-            noteFed(watch);
+        if (watch == null) {
+            return false;
         }
-        if (watch != null && !watch.started) {
+        watch.tried = Tried.NONE;
+        watch.offered = WatchTarget.decode(done.result());
+        noteFed(watch);
+        Schema served = Objects.requireNonNull(watch.connection).schema();
+        catalog.confirm(served, watch.askedIn);
+        HistoryId before = watch.history;
+        watch.history = served.history();
+        if (!watch.started) {
             watch.started = true;
             if (watch.after == null) {
                 watch.after = new Version(done.epoch(), done.position());
             }
             watch.listener.onStarted(watch.after);
+        } else if (before.epoch() == done.epoch()
+                && before.epoch() == watch.history.epoch()
+                && before.differsFrom(watch.history)) {
+            // The disks went back and the epoch was used again, so the node took the version for one of its own.
+            skipTo(watch, new Version(done.epoch(), 0), watch.listener::onReset);
         }
-        return watch != null;
+        return true;
     }
 
     boolean onFailed(Reply.Failed failed) {
@@ -166,7 +183,8 @@ public final class Watches {
     void onTable(Reply.WatchedTable watched) {
         Subscription watch = bySequence.get(watched.sequence());
         if (watch != null) {
-            watch.names = Schema.ofOnly(List.of(watched.table()));
+            watch.names = Schema.ofOnly(List.of(watched.table()))
+                    .with(Objects.requireNonNull(watch.connection).schema().identities());
         }
     }
 
@@ -175,11 +193,14 @@ public final class Watches {
         if (watch == null) {
             return;
         }
-        if (watch.tableId != 0 && watch.tableId != changes.tableId()) {
-            endAsDroppedUnseen(watch);
+        if (watch.offered.tableId() == 0 || watch.offered.isSuccessor()) {
+            // A node of release 0.5 names the table only here, and one that has the changes knows of every drop among
+            // them.
+            watch.offered = new WatchTarget(changes.tableId(), watch.offered.madeIn(), false);
+        }
+        if (!acceptOfferedTable(watch)) {
             return;
         }
-        watch.tableId = changes.tableId();
         if (changes.through().equals(watch.after)) {
             return;
         }
@@ -219,19 +240,33 @@ public final class Watches {
         } else if (ended.why() == Reply.WatchEnd.GAP && worthAskingAnother(watch)) {
             watch.gapsInARow++;
             leaveNode(watch, "the node lacks the changes that come next");
+        } else if (ended.why() == Reply.WatchEnd.RESET) {
+            skipTo(watch, new Version(at.epoch(), 0), watch.listener::onReset);
         } else {
+            skipTo(watch, at, watch.listener::onGap);
+        }
+    }
+
+    /** A watch whose table is gone must not be given a later version, from which a new watch would follow the next table. */
+    private void skipTo(Subscription watch, Version next, Consumer<Version> tell) {
+        if (acceptOfferedTable(watch)) {
             stop(watch);
             watch.gapsInARow = 0;
-            Version next = ended.why() == Reply.WatchEnd.RESET ? new Version(at.epoch(), 0) : at;
-            if (ended.why() == Reply.WatchEnd.RESET) {
-                watch.listener.onReset(next);
-            } else {
-                watch.listener.onGap(next);
-            }
+            tell.accept(next);
             watch.after = next;
             watch.toldOfLoss = true;
             start(watch, timing.now());
         }
+    }
+
+    /** Ends the watch and returns false if that is not the table which it is meant for. */
+    private boolean acceptOfferedTable(Subscription watch) {
+        if (watch.offered.isSuccessor() || watch.offered.differsFrom(watch.target)) {
+            endAsDroppedUnseen(watch);
+            return false;
+        }
+        watch.target = watch.offered;
+        return true;
     }
 
     /** A node that has just restarted lacks history that the others may still have. */

@@ -1,5 +1,6 @@
 package io.twinlog.core.cluster;
 
+import io.twinlog.protocol.HistoryId;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,7 @@ public interface MemoryMachine {
      *
      * @param hashSeed the same on every node of the cluster
      */
-    void clear(long epoch, long hashSeed);
+    void clear(HistoryId history, long hashSeed);
 
     /** Applies a committed entry that came from {@link Logs#proposeMemory}; Raft's own entries are left out. */
     void apply(long index, byte[] entry);

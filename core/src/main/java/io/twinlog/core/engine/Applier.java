@@ -11,6 +11,7 @@ import io.twinlog.core.state.MemoryTables;
 import io.twinlog.core.state.OldRows;
 import io.twinlog.core.watches.Watches;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import java.util.ArrayDeque;
@@ -134,16 +135,16 @@ final class Applier implements Backlog.Listener, AutoCloseable {
         onSchema.accept(memory().committed().schema());
     }
 
-    void clear(long epoch, long hashSeed) {
+    void clear(HistoryId history, long hashSeed) {
         retired.add(memory().tables());
-        MemoryState empty = new MemoryState(context.gate(), epoch, hashSeed, context.diskRows());
+        MemoryState empty = new MemoryState(context.gate(), history, hashSeed, context.diskRows());
         memory().credentialChanges().passListenerTo(empty.credentialChanges());
         context = context.with(empty);
         backlog = newBacklog();
         appliedIndex = 0;
         copying = false;
 
-        watches.restartAt(new Version(epoch, 0));
+        watches.restartAt(new Version(history.epoch(), 0));
     }
 
     /** A part that is read from a lock manager's tail goes only once that is committed. */

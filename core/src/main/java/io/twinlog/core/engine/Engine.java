@@ -30,6 +30,7 @@ import io.twinlog.core.worker.Workplace;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
 import java.util.ArrayList;
@@ -84,7 +85,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         Counters counters = new Counters();
         workplace = new Workplace(clock, ports.heap(), threads, gate, budget, diskRows, counters);
         probation = new Probation(workplace, logs);
-        MemoryState memory = new MemoryState(gate, 0, 0, diskRows);
+        MemoryState memory = new MemoryState(gate, HistoryId.UNKNOWN, 0, diskRows);
         EngineContext context = new EngineContext(
                 settings,
                 clock,
@@ -276,7 +277,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
     }
 
     private void announce(Schema committed) {
-        if (committed.revision() > workplace.schema().revision()) {
+        if (workplace.lacks(committed)) {
             workplace.setSchema(committed);
             workers.forEach(Worker::onSchemaChanged);
         }
@@ -288,17 +289,17 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
     }
 
     @Override
-    public void clear(long epoch, long hashSeed) {
+    public void clear(HistoryId history, long hashSeed) {
         if (roles.current() instanceof Role.Leading) {
             throw new IllegalStateException("the tables are cleared under a lock manager");
         }
-        boolean newEpoch = epoch != epoch();
+        boolean newEpoch = history.epoch() != epoch();
         barrier.clear();
         watchStarts.refuseAll();
         calls.forgetAll();
-        applier.clear(epoch, hashSeed);
+        applier.clear(history, hashSeed);
         if (newEpoch) {
-            workplace.note(false, epoch, disk.applied());
+            workplace.note(false, history.epoch(), disk.applied());
             links.sendAll(workplace.pong());
         }
     }

@@ -56,12 +56,11 @@ final class PastTablesAnswer {
                 .limit(Limits.TABLES)
                 .flatMap(name -> Optional.ofNullable(past.droppedAfter(since, name)).or(() -> now.find(name)).stream())
                 .map(Table::id);
-        return Optional.of(Stream.concat(read.tableIds().stream(), named)
+        List<Integer> ids = Stream.concat(read.tableIds().stream(), named)
                 .limit(Limits.TABLES)
                 .distinct()
-                .flatMap(id -> Stream.concat(Stream.ofNullable(past.at(since, id)), Stream.ofNullable(now.withId(id)))
-                        .limit(1))
-                .toList());
+                .toList();
+        return Optional.of(past.at(since, ids, now));
     }
 
     /** Names are asked for by watches, which follow the memory log alone. */

@@ -4,13 +4,21 @@ import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.state.CallId;
 import io.twinlog.core.state.ClientRecord;
 import io.twinlog.core.state.DiskState;
+import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.worker.ResentCall;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Identities;
+import io.twinlog.protocol.KeptResults;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Results;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 
@@ -52,14 +60,14 @@ final class Resends implements ResentCall.Judge {
             LOG.debug("A resent call is still committing");
         } else if (inMemory != null) {
             LOG.debug("A resent call had committed in memory");
-            sequencer.hold(caller, new Reply.Done(id.sequence(), epoch, inMemory.position(), inMemory.result()));
+            replay(caller, call, new Reply.Done(id.sequence(), epoch, inMemory.position(), inMemory.result()));
         } else if (onDisk != null) {
             LOG.debug("A resent call had committed on disk");
             long position = onDisk.position() != 0
                     ? onDisk.position()
                     : Objects.requireNonNull(
                             context.memory().outcomes().publishedPositions().get(onDisk.diskIndex()));
-            sequencer.hold(caller, new Reply.Done(id.sequence(), onDisk.epoch(), position, onDisk.result()));
+            replay(caller, call, new Reply.Done(id.sequence(), onDisk.epoch(), position, onDisk.result()));
         } else {
             if (!firstSent.session().equals(new Version(epoch, session.openedAt())) && call.mayWrite()) {
                 checkLostSession(firstSent, call);
@@ -67,6 +75,28 @@ final class Resends implements ResentCall.Judge {
             return false;
         }
         return true;
+    }
+
+    private void replay(Consumer<Reply> caller, ResentCall call, Reply.Done done) {
+        Version version = new Version(done.epoch(), done.position());
+        Identities now = context.memory().schema().identities();
+        if (call.isRun() && now.lastChange().compareTo(version) > 0) {
+            List<Integer> changed = KeptResults.tablesToName(Results.read(done.result())).stream()
+                    .filter(id -> !now.isUnchangedSince(id, version))
+                    .toList();
+            tablesAt(version, changed)
+                    .filter(tables -> !tables.isEmpty())
+                    .ifPresent(tables ->
+                            sequencer.hold(caller, new Reply.AnswerTables(done.sequence(), Schema.ofOnly(tables))));
+        }
+        sequencer.hold(caller, done);
+    }
+
+    private Optional<List<Table>> tablesAt(Version version, List<Integer> ids) {
+        MemoryState memory = context.memory();
+        return version.epoch() == memory.epoch() && memory.pastTables().reaches(version.position())
+                ? Optional.of(memory.pastTables().at(version.position(), ids, memory.schema()))
+                : context.disk().tablesAt(version, ids);
     }
 
     /** The session in which the call was first sent is gone, and its memory outcomes with it. */

@@ -13,6 +13,7 @@ import io.twinlog.core.port.Store;
 import io.twinlog.core.port.Threads;
 import io.twinlog.core.state.DiskState;
 import io.twinlog.core.worker.Worker;
+import io.twinlog.protocol.HistoryId;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -123,8 +124,8 @@ public final class Node implements AutoCloseable {
     /** The logs and the engine each need the other to be made, so the logs get this stand-in. */
     private final class ToEngine implements MemoryMachine {
         @Override
-        public void clear(long epoch, long hashSeed) {
-            engine.clear(epoch, hashSeed);
+        public void clear(HistoryId history, long hashSeed) {
+            engine.clear(history, hashSeed);
             integrity.onMemoryCleared();
         }
 

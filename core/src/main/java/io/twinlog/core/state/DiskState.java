@@ -267,7 +267,7 @@ public final class DiskState implements DiskMachine {
         int nextId =
                 Math.max(before.nextId() + SKIPPED_IDS, Math.clamp(number / 1000 - START_OF_2025, 0, HIGHEST_JUMP));
         SchemaEdit jump = new SchemaEdit(before.revision(), revision, nextId, List.of(), List.of());
-        schema.apply(new SchemaChange.Edit(jump, ""), effects);
+        schema.apply(new SchemaChange.Edit(jump, ""), new Version(number, 0), effects);
         // A client may hold a version of the history that was given up.
         formers.erase(effects);
         formers = new FormerTables();
@@ -330,7 +330,7 @@ public final class DiskState implements DiskMachine {
 
     private void changeSchema(SchemaChange change, Version version, WriteBatch effects) {
         Schema before = schema.get();
-        schema.apply(change, effects);
+        schema.apply(change, version, effects);
         Schema changed = schema.get();
         Set<TableRef> kept = new HashSet<>(TableRef.allOf(changed));
         for (TableRef table : TableRef.allOf(before)) {

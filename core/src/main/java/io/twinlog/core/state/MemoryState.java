@@ -3,8 +3,9 @@ package io.twinlog.core.state;
 import io.twinlog.core.commit.Gate;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
-import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Version;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryState {
 
     private final Gate gate;
-    private final long epoch;
+    private final HistoryId history;
     private final MemoryTables tables;
     private final RowImages images;
     private final ImageWriter writer;
@@ -37,9 +38,9 @@ public final class MemoryState {
     private long publishedDiskIndex;
     private Schema schema = Schema.EMPTY;
 
-    public MemoryState(Gate gate, long epoch, long hashSeed, PublishedRows diskRows) {
+    public MemoryState(Gate gate, HistoryId history, long hashSeed, PublishedRows diskRows) {
         this.gate = gate;
-        this.epoch = epoch;
+        this.history = history;
         this.tables = new MemoryTables(gate, hashSeed);
         this.images = new RowImages(tables);
         this.writer = new ImageWriter(tables, tables.store(gate.shut()).access());
@@ -54,12 +55,9 @@ public final class MemoryState {
         }
     }
 
-    /** Throws a {@link io.twinlog.protocol.Failure} while some node may be too old to read what this would store. */
-    public void checkFeatureLevel(int needed, String what) {
-        if (featureLevel < needed) {
-            throw ErrorCode.UNAVAILABLE.failure(
-                    what + " needs feature level " + needed + ", which the cluster has not reached");
-        }
+    /** False while some node may be too old to read what this feature level stores. */
+    public boolean hasReached(int level) {
+        return featureLevel >= level;
     }
 
     public ExpiryClock expiryClock() {
@@ -76,7 +74,7 @@ public final class MemoryState {
     }
 
     public long epoch() {
-        return epoch;
+        return history.epoch();
     }
 
     /** Zero until the epoch's first lock manager has registered; until then there is not even a schema. */
@@ -145,7 +143,8 @@ public final class MemoryState {
     void startAt(Gate.Shut shut, Cut start) {
         // Nothing says what became of the credentials before this cut.
         credentialChanges.onChange();
-        committed = start;
+        committed = new Cut(
+                start.position(), start.publishedDiskIndex(), start.schema().in(history));
         pastTables.startAt(start.position());
         moveTailToCommitted();
         tables.createMissing(shut, schema);
@@ -174,7 +173,7 @@ public final class MemoryState {
         publishedDiskIndex = diskIndex;
         if (change != null) {
             Schema before = schema;
-            schema = change.applyTo(before);
+            schema = change.applyAt(new Version(epoch(), at), before);
             pastTables.onChange(at, before, schema);
             tables.createMissing(shut, schema);
         }

@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,14 @@ public final class PastTables {
     /** The table with the columns that it had at this position, or null if it has them still. It may have later indexes. */
     public @Nullable Table at(long position, int tableId) {
         return firstAfter(position, former -> former.table.id() == tableId);
+    }
+
+    /** Those of these tables that are known, as they were at this position. */
+    public List<Table> at(long position, List<Integer> tableIds, Schema now) {
+        return tableIds.stream()
+                .flatMap(id -> Stream.concat(Stream.ofNullable(at(position, id)), Stream.ofNullable(now.withId(id)))
+                        .limit(1))
+                .toList();
     }
 
     /** The first table of this name to be dropped after this position, as it was last. */

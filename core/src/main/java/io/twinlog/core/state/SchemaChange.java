@@ -2,9 +2,11 @@ package io.twinlog.core.state;
 
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Identities;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.SchemaEdit;
+import io.twinlog.protocol.Version;
 import org.jspecify.annotations.Nullable;
 
 /** A change of the schema, as both logs hold it. */
@@ -17,6 +19,14 @@ public sealed interface SchemaChange {
     String droppedTable();
 
     Schema applyTo(Schema before);
+
+    /** The same for a change that has its version, which the tables' identities note if there are any. */
+    default Schema applyAt(Version version, Schema before) {
+        Schema after = applyTo(before);
+        boolean identified = before.identities().hasRevisions()
+                || (this instanceof Edit change && !change.edit.identities().equals(Identities.NONE));
+        return identified ? Identities.stamp(after, PastTables.superseded(before, after), version) : after;
+    }
 
     /** All of the schema after the change. Only the disk logs of earlier releases hold this form. */
     record Whole(Schema schema, String droppedTable) implements SchemaChange {

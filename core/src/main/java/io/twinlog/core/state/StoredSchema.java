@@ -6,6 +6,7 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.SchemaEdit;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,12 +31,12 @@ final class StoredSchema {
     void loadTable(ByteSource row) {
         List<Table> tables = new ArrayList<>(schema.tables());
         tables.add(Table.read(row));
-        schema = new Schema(schema.revision(), schema.nextId(), tables);
+        schema = new Schema(schema.revision(), schema.nextId(), tables, schema.identities());
     }
 
-    void apply(SchemaChange change, WriteBatch effects) {
+    void apply(SchemaChange change, Version version, WriteBatch effects) {
         Schema withOwnRows = inOneRow ? Schema.EMPTY : schema;
-        schema = change.applyTo(schema);
+        schema = change.applyAt(version, schema);
         inOneRow = change instanceof SchemaChange.Whole;
 
         SchemaEdit rows = SchemaEdit.between(withOwnRows, inOneRow ? Schema.EMPTY : schema);
@@ -45,7 +46,8 @@ final class StoredSchema {
             table.write(row);
             effects.put(keyOf(table.id()), row.toByteArray());
         }
-        Schema head = inOneRow ? schema : new Schema(schema.revision(), schema.nextId(), List.of());
+        Schema head =
+                inOneRow ? schema : new Schema(schema.revision(), schema.nextId(), List.of(), schema.identities());
         effects.put(DiskKeys.state(DiskKeys.SCHEMA).toByteArray(), head.encode());
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.core.transactions;
 
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.state.ExpiryClock;
 import io.twinlog.core.state.SchemaChange;
 import io.twinlog.core.state.TableRef;
@@ -7,6 +8,7 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Identities;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.Limits;
@@ -41,9 +43,9 @@ public final class SchemaChanges {
         };
     }
 
-    /** The time by which rows expire follows the schema, if it runs. */
+    /** The time by which rows expire follows the schema, if it runs. Identities go only with the schema that the session is sent. */
     private static void read(Workspace workspace, ByteSink result) {
-        workspace.schema().withoutRowData().write(result);
+        workspace.schema().withoutRowData().with(Identities.NONE).write(result);
         ExpiryClock clock = workspace.state.expiryClock();
         boolean running = clock.isRunning();
         result.writeBoolean(running);
@@ -168,6 +170,10 @@ public final class SchemaChanges {
                 schema.nextId() + 1,
                 dropped == null ? List.of() : List.of(dropped.id()),
                 table == null ? List.of() : List.of(table.shared()));
+        if (workspace.state.hasReached(FeatureLevel.RELEASE_0_6)) {
+            boolean creates = table != null && table.id() == schema.nextId();
+            edit = edit.with(schema.identities().ofEditCreating(creates ? edit.tables() : List.of()));
+        }
         Failure.checkLimit(
                 edit.applyTo(schema).definitionBytes(), Limits.SCHEMA_BYTES, "bytes in all table definitions together");
         locking.changeSchema(new SchemaChange.Edit(edit, dropped == null ? "" : dropped.name()));

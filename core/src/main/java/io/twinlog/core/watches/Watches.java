@@ -17,7 +17,9 @@ import io.twinlog.protocol.Redaction;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.TableIdentity;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.WatchTarget;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -101,7 +103,11 @@ public final class Watches implements AutoCloseable {
         }
         heapBytes += watch.heapBytes();
         siblings.put(sequence, watch);
-        connection.send(new Reply.Done(sequence, after.epoch(), after.position(), new byte[0]));
+        connection.send(new Reply.Done(
+                sequence,
+                after.epoch(),
+                after.position(),
+                targetOf(table, after).encode()));
         if (after.epoch() < applied.epoch()) {
             end(watch, Reply.WatchEnd.RESET);
         } else if (after.equals(applied)) {
@@ -111,6 +117,15 @@ public final class Watches implements AutoCloseable {
             watch.nextRecord = history.firstAfter(after.position());
             behind.add(watch);
         }
+    }
+
+    /** No table has had a version in epoch zero. */
+    private WatchTarget targetOf(Table table, Version after) {
+        TableIdentity identity = schema().identities().of(table.id());
+        return new WatchTarget(
+                table.id(),
+                identity.madeIn(),
+                after.epoch() > 0 && identity.nameFreedAt().compareTo(after) > 0);
     }
 
     private Schema schema() {

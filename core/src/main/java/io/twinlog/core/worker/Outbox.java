@@ -21,7 +21,8 @@ final class Outbox {
     private final FrameQueue queue;
     private final Pool.Account account;
     private final Runnable onBacklog;
-    private long schemaRevision;
+    private SchemaFeed schemaFeed;
+    private SchemaEdition sentSchema = SchemaEdition.NONE;
     private boolean awaitsFlush;
     private boolean closed;
     private volatile boolean silenced;
@@ -39,6 +40,7 @@ final class Outbox {
     /** @param onBacklog is run when a flush leaves bytes behind; {@link #review} must then be called now and then */
     Outbox(Workplace place, ReplyWriter writer, Outlet outlet, Pool.Account account, Runnable onBacklog) {
         this.place = place;
+        this.schemaFeed = place.plainSchemaFeed;
         this.writer = writer;
         this.outlet = outlet;
         this.queue = new FrameQueue(outlet);
@@ -63,13 +65,19 @@ final class Outbox {
         }
     }
 
+    /** From now on schemas go with their identities, and the next goes whole. */
+    void sendIdentities() {
+        schemaFeed = place.schemaFeed;
+        sentSchema = SchemaEdition.NONE;
+    }
+
     boolean lacks(Schema schema) {
-        return schema.revision() > schemaRevision;
+        return sentSchema.precedes(schema);
     }
 
     /** Whether it has this schema, or there is room for what it would have to be sent. */
     boolean canFollow(Schema schema) {
-        return !lacks(schema) || place.budget.answers().freeBytes() > 0 || place.schemaFeed.has(schemaRevision, schema);
+        return !lacks(schema) || place.budget.answers().freeBytes() > 0 || schemaFeed.has(sentSchema, schema);
     }
 
     /** Call this before any reply that may name one of the schema's tables. */
@@ -77,8 +85,8 @@ final class Outbox {
         if (lacks(schema) && !closed) {
             writer.framesFor(this);
             writer.spill();
-            place.schemaFeed.framesBetween(schemaRevision, schema).forEach(queue::add);
-            schemaRevision = schema.revision();
+            schemaFeed.framesBetween(sentSchema, schema).forEach(queue::add);
+            sentSchema = SchemaEdition.of(schema);
             charge(queue.feed());
         }
     }
@@ -109,7 +117,7 @@ final class Outbox {
 
     /** Call this for a session that needs no schema. */
     void sendNoSchema() {
-        schemaRevision = Long.MAX_VALUE;
+        sentSchema = new SchemaEdition(Long.MAX_VALUE, 0);
     }
 
     /** Returns true for the first call since the last flush. */

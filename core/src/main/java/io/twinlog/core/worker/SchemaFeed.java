@@ -1,6 +1,7 @@
 package io.twinlog.core.worker;
 
 import io.twinlog.core.callers.Pool;
+import io.twinlog.protocol.Identities;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.SchemaEdit;
@@ -11,33 +12,38 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The committed schema as clients get it: the latest edits for those that are nearly up to date, and all of it for the
- * rest. A session remembers only a revision, so one that falls behind keeps no old table alive. Safe on any thread.
+ * rest. A session remembers only an edition, so one that falls behind keeps no old table alive. Safe on any thread.
  */
 final class SchemaFeed {
 
     private static final int KEPT_BYTES = 256 << 10;
     private static final int KEPT_EDITS = 256;
 
-    private record Step(long fromRevision, long revision, SharedFrame frame) {}
+    private record Step(SchemaEdition from, SchemaEdition to, SharedFrame frame) {}
 
     private final Pool pool;
+    private final boolean withIdentities;
     private final Deque<Step> edits = new ArrayDeque<>();
     private long editBytes;
     private Schema latest = Schema.EMPTY;
     private @Nullable Step whole;
 
-    SchemaFeed(Pool pool) {
+    /** @param withIdentities false for the sessions of protocol version 4 */
+    SchemaFeed(Pool pool, boolean withIdentities) {
         this.pool = pool;
+        this.withIdentities = withIdentities;
     }
 
     /** Does nothing unless the schema is newer than any before. */
     synchronized void advanceTo(Schema committed) {
-        if (committed.revision() <= latest.revision()) {
+        if (!SchemaEdition.of(latest).precedes(committed)) {
             return;
         }
         Schema shown = committed.withoutRowData();
-        SharedFrame frame = new SharedFrame(new Reply.SchemaEdited(SchemaEdit.between(latest, shown)), pool);
-        edits.add(new Step(latest.revision(), shown.revision(), frame));
+        SchemaEdit edit = SchemaEdit.between(latest, shown);
+        SharedFrame frame =
+                new SharedFrame(new Reply.SchemaEdited(withIdentities ? edit : edit.with(Identities.NONE)), pool);
+        edits.add(new Step(SchemaEdition.of(latest), SchemaEdition.of(shown), frame));
         editBytes += frame.bytes.length;
         latest = shown;
         while (editBytes > KEPT_BYTES || edits.size() > KEPT_EDITS) {
@@ -45,40 +51,41 @@ final class SchemaFeed {
         }
     }
 
-    /** Whether the frames that lead from this revision to that schema exist already, and so cost no more memory. */
-    synchronized boolean has(long revision, Schema wanted) {
-        return isWhole(wanted) || !editsBetween(revision, wanted).isEmpty();
+    /** Whether the frames that lead from this edition to that schema exist already, and so cost no more memory. */
+    synchronized boolean has(SchemaEdition from, Schema wanted) {
+        return isWhole(wanted) || !editsBetween(from, wanted).isEmpty();
     }
 
-    /** What takes a client from this revision to that schema. */
-    synchronized List<SharedFrame> framesBetween(long revision, Schema wanted) {
+    /** What takes a client from this edition to that schema. */
+    synchronized List<SharedFrame> framesBetween(SchemaEdition from, Schema wanted) {
         advanceTo(wanted);
-        List<SharedFrame> frames = editsBetween(revision, wanted);
+        List<SharedFrame> frames = editsBetween(from, wanted);
         if (!frames.isEmpty()) {
             return frames;
         }
         Step all = whole;
         if (all == null || !isWhole(wanted)) {
-            SharedFrame frame = new SharedFrame(new Reply.SchemaChanged(wanted.withoutRowData()), pool);
-            all = new Step(0, wanted.revision(), frame);
+            Schema shown = wanted.withoutRowData();
+            SharedFrame frame = new SharedFrame(
+                    new Reply.SchemaChanged(withIdentities ? shown : shown.with(Identities.NONE)), pool);
+            all = new Step(SchemaEdition.NONE, SchemaEdition.of(wanted), frame);
             whole = all;
         }
         return List.of(all.frame);
     }
 
     private boolean isWhole(Schema wanted) {
-        return whole != null && whole.revision == wanted.revision();
+        return whole != null && whole.to.equals(SchemaEdition.of(wanted));
     }
 
     /** Empty if the edits that are kept do not lead there. A new connection begins with the whole schema. */
-    private List<SharedFrame> editsBetween(long revision, Schema wanted) {
+    private List<SharedFrame> editsBetween(SchemaEdition from, Schema wanted) {
         List<Step> steps = edits.stream()
-                .filter(step -> step.fromRevision >= revision && step.revision <= wanted.revision())
+                .dropWhile(step -> !step.from.equals(from))
+                .takeWhile(step -> step.from.precedes(wanted))
                 .toList();
-        boolean leadThere = revision > 0
-                && !steps.isEmpty()
-                && steps.getFirst().fromRevision == revision
-                && steps.getLast().revision == wanted.revision();
+        boolean leadThere =
+                from.revision() > 0 && !steps.isEmpty() && steps.getLast().to.equals(SchemaEdition.of(wanted));
         return leadThere ? steps.stream().map(Step::frame).toList() : List.of();
     }
 }

@@ -226,9 +226,21 @@ public final class Session {
         if (reply instanceof Reply.Done || reply instanceof Reply.Changes || reply instanceof Reply.Attached) {
             outbox.sendIfNewer(schema);
         }
-        outbox.send(reply);
+        if (reply instanceof Reply.AnswerTables(long sequence, Schema tables)) {
+            // A failover could otherwise queue a definition for every call in flight. A client that lacks them asks.
+            if (version >= Wire.RELEASE_0_6_VERSION && !outbox.isCongested()) {
+                outbox.send(new Reply.AnswerTables(sequence, tables.withoutRowData()));
+            }
+        } else {
+            outbox.send(reply);
+        }
         boolean first = version == 0;
-        version = reply instanceof Reply.Welcome welcome ? welcome.version() : version;
+        if (reply instanceof Reply.Welcome welcome) {
+            if (version < Wire.RELEASE_0_6_VERSION && welcome.version() >= Wire.RELEASE_0_6_VERSION) {
+                outbox.sendIdentities();
+            }
+            version = welcome.version();
+        }
         if (first && version != 0) {
             tellTime();
             offerSchema();

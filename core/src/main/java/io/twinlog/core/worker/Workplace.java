@@ -24,6 +24,7 @@ public final class Workplace {
     final DiskRows diskRows;
     public final Counters counters;
     final SchemaFeed schemaFeed;
+    final SchemaFeed plainSchemaFeed;
     final AtomicInteger sessions = new AtomicInteger();
 
     private volatile View view = new View.Unfit();
@@ -48,7 +49,8 @@ public final class Workplace {
         this.programs = new Programs(budget.programs());
         this.diskRows = diskRows;
         this.counters = counters;
-        this.schemaFeed = new SchemaFeed(budget.answers());
+        this.schemaFeed = new SchemaFeed(budget.answers(), true);
+        this.plainSchemaFeed = new SchemaFeed(budget.answers(), false);
     }
 
     /** The open sessions of all workers. */
@@ -100,8 +102,13 @@ public final class Workplace {
         return schema;
     }
 
+    public boolean lacks(Schema committed) {
+        return SchemaEdition.of(schema).precedes(committed);
+    }
+
     public void setSchema(Schema committed) {
         schemaFeed.advanceTo(committed);
+        plainSchemaFeed.advanceTo(committed);
         schema = committed;
     }
 }

@@ -10,6 +10,7 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ColumnType;
+import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.Keys;
@@ -203,7 +204,7 @@ class BacklogTest {
             threads = new TestThreads(helpers);
             gate = new Gate(threads, threads);
             diskRows = new DiskRows(gate, 1, 1000, 1000);
-            memory = new MemoryState(gate, 1, 1, diskRows);
+            memory = new MemoryState(gate, new HistoryId(1, 1), 1, diskRows);
             backlog = new Backlog(memory, gate, threads, threads, LARGE_ENTRY_BYTES, this);
             ByteSink first = new ByteSink();
             MemoryEntry.begin(first, 1, 0);

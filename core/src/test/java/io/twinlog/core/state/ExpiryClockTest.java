@@ -8,6 +8,7 @@ import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.port.Clock;
 import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.HistoryId;
 import org.junit.jupiter.api.Test;
 
 class ExpiryClockTest {
@@ -28,7 +29,7 @@ class ExpiryClockTest {
     void aLockManagerGoesOnFromTheLastOnesTimeThoughAnEarlierOneWasAhead() {
         TestThreads threads = new TestThreads(0);
         Gate gate = new Gate(threads, threads);
-        MemoryState memory = new MemoryState(gate, 1, 1, new DiskRows(gate, 1, 1000, 1000));
+        MemoryState memory = new MemoryState(gate, new HistoryId(1, 1), 1, new DiskRows(gate, 1, 1000, 1000));
 
         assertThat(resumeAfterNote(memory, 1, 9000)).isEqualTo(9000);
         assertThat(resumeAfterNote(memory, 2, 5000)).isEqualTo(5000);

@@ -11,6 +11,7 @@ import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Version;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ class StoredSchemaTest {
             WriteBatch effects = new WriteBatch();
             stored.apply(
                     whole ? new SchemaChange.Whole(edit.applyTo(stored.get()), "") : new SchemaChange.Edit(edit, ""),
+                    Version.ZERO,
                     effects);
             write(effects);
 

@@ -19,6 +19,7 @@ import io.twinlog.core.state.SchemaChange;
 import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
@@ -68,7 +69,7 @@ class SchemaOrderTest implements Threads, Clock, Desk {
         caller.send(new Request.Call(2, 1000, 0, null, read));
 
         connection.send(new Reply.Done(1, 1, 1, new byte[0]));
-        MemoryState memory = new MemoryState(gate, 1, 1, rows);
+        MemoryState memory = new MemoryState(gate, new HistoryId(1, 1), 1, rows);
         Schema later = new Schema(2, Schema.FIRST_TABLE_ID, List.of());
         memory.publish(gate.shut(), 1, new SchemaChange.Whole(later, ""), new Writes(new ByteSource(new byte[0])));
         announce(2);

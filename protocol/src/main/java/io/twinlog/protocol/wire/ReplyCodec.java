@@ -31,6 +31,7 @@ public final class ReplyCodec {
     private static final int SCHEMA_EDITED = 13;
     private static final int UNPREPARED = 14;
     private static final int WATCHED_TABLE = 15;
+    private static final int ANSWER_TABLES = 16;
     private static final ErrorCode[] CODES = ErrorCode.values();
     private static final DeleteCause[] CAUSES = DeleteCause.values();
 
@@ -66,6 +67,8 @@ public final class ReplyCodec {
             edited.edit().write(out.writeByte(SCHEMA_EDITED));
         } else if (reply instanceof Reply.WatchedTable watched) {
             watched.table().write(out.writeByte(WATCHED_TABLE).writeVarLong(watched.sequence()));
+        } else if (reply instanceof Reply.AnswerTables answer) {
+            answer.tables().write(out.writeByte(ANSWER_TABLES).writeVarLong(answer.sequence()));
         } else if (reply instanceof Reply.Unprepared unprepared) {
             out.writeByte(UNPREPARED).writeVarLong(unprepared.id());
         } else {
@@ -97,6 +100,7 @@ public final class ReplyCodec {
             case DETACHED -> new Reply.Detached(in.readVarLong(), in.readString(), in.readString());
             case SCHEMA_CHANGED -> new Reply.SchemaChanged(readTables(in, Schema::read));
             case WATCHED_TABLE -> new Reply.WatchedTable(in.readVarLong(), readTables(in, Table::read));
+            case ANSWER_TABLES -> new Reply.AnswerTables(in.readVarLong(), readTables(in, Schema::read));
             case UNPREPARED -> new Reply.Unprepared(in.readVarInt());
             case SCHEMA_EDITED -> new Reply.SchemaEdited(readTables(in, SchemaEdit::read));
             case WATCH_ENDED ->

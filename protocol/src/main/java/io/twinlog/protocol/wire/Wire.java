@@ -21,13 +21,10 @@ public final class Wire {
      * Each side sends only what the version in the welcome allows. Whatever a version adds has a tag of its own, so
      * that reading a message does not depend on the version.
      */
-    public static final int HIGHEST_VERSION = 4;
+    public static final int HIGHEST_VERSION = 5;
 
-    /** The first version whose programs may have checks. A node names it only once every node of its cluster speaks it. */
-    public static final int CHECKS_VERSION = 3;
-
-    /** The first version in which a node tells what names a table's columns had at an earlier version. */
-    public static final int PAST_TABLES_VERSION = 4;
+    /** All that release 0.6 adds. Nodes name it from feature level 5 on. */
+    public static final int RELEASE_0_6_VERSION = 5;
 
     public static final int LENGTH_BYTES = Integer.BYTES;
 

@@ -5,6 +5,8 @@ import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.HistoryId;
+import io.twinlog.protocol.Identities;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.LeaseId;
@@ -15,6 +17,7 @@ import io.twinlog.protocol.SchemaEdit;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.TableIdentity;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
@@ -27,6 +30,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Makes every kind of message from a seed. */
@@ -88,9 +92,9 @@ final class RandomMessages {
             case 3 -> new Reply.Detached(number(), text(), text());
             case 4 ->
                 random.nextBoolean()
-                        ? new Reply.SchemaChanged(new Schema(number(), count(), some(this::table)))
-                        : new Reply.SchemaEdited(
-                                new SchemaEdit(number(), number(), count(), some(this::count), some(this::table)));
+                        ? new Reply.SchemaChanged(new Schema(number(), count() | 1, some(this::table), identities()))
+                        : new Reply.SchemaEdited(new SchemaEdit(
+                                number(), number(), count() | 1, some(this::count), some(this::table), identities()));
             case 5 -> new Reply.Done(number(), number(), number(), bytes());
             case 6 -> new Reply.Failed(number(), number(), one(ErrorCode.values()), text());
             case 7 ->
@@ -98,6 +102,7 @@ final class RandomMessages {
                     new Reply.Pong(number(), number()),
                     new Reply.Clock(number()),
                     new Reply.Unprepared(count()),
+                    new Reply.AnswerTables(number(), Schema.ofOnly(some(this::table))),
                     new Reply.WatchedTable(number(), table())
                 });
             case 8 -> changes(one(new Boolean[] {false, true}));
@@ -113,6 +118,19 @@ final class RandomMessages {
         byte[] newValue = maybe(this::bytes);
         DeleteCause cause = withCause && newValue == null ? one(DeleteCause.values()) : null;
         return new Reply.Change(number(), bytes(), maybe(this::bytes), newValue, cause);
+    }
+
+    private Identities identities() {
+        return random.nextBoolean()
+                ? Identities.NONE
+                : new Identities(
+                        new HistoryId(number(), random.nextLong()),
+                        version(),
+                        some(this::count).stream()
+                                .distinct()
+                                .collect(Collectors.toMap(
+                                        id -> id, id -> new TableIdentity(random.nextLong(), version(), version()))),
+                        some(() -> new Identities.Tombstone(random.nextInt(), version())));
     }
 
     private Table table() {

@@ -1,7 +1,6 @@
 package io.twinlog.server.json;
 
 import io.twinlog.client.Scan;
-import io.twinlog.protocol.wire.Wire;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -11,15 +10,15 @@ final class PageMark {
     /** No column can have this name. */
     static final String FIELD = "$of";
 
-    /** A node of 0.4.0 leaves the order out, and refuses a mark that has it. */
-    private static final Pattern FORM = Pattern.compile("([0-9]{1,9})@([0-9]{1,18})(?:/([0-9]{1,10}))?");
+    /** Only a table that was made at feature level 5 has the last part, which a node of 0.5.0 would refuse. */
+    private static final Pattern FORM =
+            Pattern.compile("([0-9]{1,9})@([0-9]{1,18})/([0-9]{1,10})(?:/([0-9a-f]{1,16}))?");
 
     private PageMark() {}
 
-    /** @param protocolVersion the cluster's, which says whether the next page may go to a node of 0.4.0 */
-    static String write(Scan.Origin origin, int protocolVersion) {
-        return origin.tableId() + "@" + origin.epoch()
-                + (protocolVersion > Wire.CHECKS_VERSION ? "/" + origin.order() : "");
+    static String write(Scan.Origin origin) {
+        return origin.tableId() + "@" + origin.epoch() + "/" + origin.order()
+                + (origin.madeIn() == 0 ? "" : "/" + Long.toHexString(origin.madeIn()));
     }
 
     static Scan.Origin read(Input mark, String table, @Nullable String index) {
@@ -27,7 +26,13 @@ final class PageMark {
         if (!parts.matches()) {
             throw mark.expected("the value from the page before");
         }
-        long order = parts.group(3) == null ? Scan.Origin.ANY_ORDER : Long.parseLong(parts.group(3));
-        return new Scan.Origin(table, index, Integer.parseInt(parts.group(1)), order, Long.parseLong(parts.group(2)));
+        long madeIn = parts.group(4) == null ? 0 : Long.parseUnsignedLong(parts.group(4), 16);
+        return new Scan.Origin(
+                table,
+                index,
+                Integer.parseInt(parts.group(1)),
+                madeIn,
+                Long.parseLong(parts.group(3)),
+                Long.parseLong(parts.group(2)));
     }
 }

@@ -174,7 +174,7 @@ public final class ProgramReader {
         Input mark = after.optional(PageMark.FIELD);
         if (mark != null) {
             Scan.Origin origin = PageMark.read(mark, table.name(), index);
-            origin.checkTable(table.id());
+            origin.checkTable(table.id(), schema);
             continued.put(number, origin);
         }
         return columns(after.without(PageMark.FIELD), table);

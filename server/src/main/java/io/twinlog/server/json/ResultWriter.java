@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Writes answers. A transaction's results have the shape of its steps, with null for a step that returned nothing. */
 public final class ResultWriter {
@@ -25,9 +26,13 @@ public final class ResultWriter {
     private final List<StepResult> results;
     private final IntFunction<Table> tablesById;
     private final IntFunction<Table> servedTables;
-    private final int protocolVersion;
+    private final Origins origins;
     private int nextStep;
     private int nextResult;
+
+    interface Origins {
+        Scan.Origin of(int tableId, @Nullable String index);
+    }
 
     private ResultWriter(
             JsonGenerator out,
@@ -35,8 +40,8 @@ public final class ResultWriter {
             List<StepResult> results,
             IntFunction<Table> tablesById,
             IntFunction<Table> servedTables,
-            int protocolVersion) {
-        this.protocolVersion = protocolVersion;
+            Origins origins) {
+        this.origins = origins;
         this.servedTables = servedTables;
         this.out = out;
         this.version = version;
@@ -45,16 +50,16 @@ public final class ResultWriter {
     }
 
     /** @param servedTables as the node that answered had them, which gave its pages their order */
-    public static Json.Output transaction(
+    static Json.Output transaction(
             Program program,
             Version version,
             List<StepResult> results,
             IntFunction<Table> tablesById,
             IntFunction<Table> servedTables,
-            int protocolVersion) {
+            Origins origins) {
         return answer(
                 version,
-                out -> new ResultWriter(out, version, results, tablesById, servedTables, protocolVersion)
+                out -> new ResultWriter(out, version, results, tablesById, servedTables, origins)
                         .writeSteps("results", program.steps()));
     }
 
@@ -173,7 +178,7 @@ public final class ResultWriter {
     }
 
     private void writeMark(Table served, Step.Scan scan) throws IOException {
-        Scan.Origin origin = Scan.Origin.of(served, scan.index(), version.epoch());
-        out.writeStringField(PageMark.FIELD, PageMark.write(origin, protocolVersion));
+
+        out.writeStringField(PageMark.FIELD, PageMark.write(origins.of(served.id(), scan.index())));
     }
 }

@@ -30,7 +30,7 @@ public final class Transactions {
     private static final int ROW_BYTES = 64;
 
     /** A transaction that has committed. It writes itself as the answer of {@code POST /v1/tx}. */
-    public record Answered(Prepared prepared, Result result, int protocolVersion) {
+    public record Answered(Prepared prepared, Result result) {
         /** It keeps nothing of the request but its outline, since a slow reader may hold it for long. */
         public Json.Output json() {
             Result bare = result.withoutProgram();
@@ -40,7 +40,7 @@ public final class Transactions {
                     result.steps(),
                     bare::table,
                     bare::tableAsServed,
-                    protocolVersion);
+                    bare::originOf);
         }
 
         /** About what it takes to keep its JSON until that has been written: the outline, and the results as they came and decoded. */
@@ -159,8 +159,7 @@ public final class Transactions {
             }
             return keyed.apply(timed(terms))
                     .recallAsync(failure)
-                    .thenApply(first -> new Answered(
-                            Prepared.once(Outline.of(request.field("steps"))), first, client.protocolVersion()));
+                    .thenApply(first -> new Answered(Prepared.once(Outline.of(request.field("steps"))), first));
         }
 
         private CompletableFuture<Answered> again() {
@@ -179,7 +178,7 @@ public final class Transactions {
                 case LOCAL -> view.reads().runAsync(program, request.arguments());
                 case STALE -> view.staleReads().runAsync(program, request.arguments());
             };
-            return result.thenApply(done -> new Answered(program, checkPages(request, done), client.protocolVersion()))
+            return result.thenApply(done -> new Answered(program, checkPages(request, done)))
                     .exceptionallyCompose(error -> retryIfMistyped(error, terms, typedByRevision));
         }
 

@@ -10,7 +10,6 @@ import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
-import io.twinlog.protocol.wire.Wire;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +33,7 @@ class ResultWriterTest {
                 results,
                 _ -> Samples.TABLE,
                 _ -> Samples.TABLE,
-                Wire.HIGHEST_VERSION));
+                (_, index) -> Scan.Origin.of(Samples.TABLE, -2, index, 3)));
 
         assertThat(Json.parse(written).node())
                 .isEqualTo(Json.parse("""
@@ -42,9 +41,12 @@ class ResultWriterTest {
                   {"row": ROW, "lease": "3.7"},
                   {"then": [{"row": null}, {"deleted": 4}], "else": [null]},
                   null, null, null, null, null,
-                  {"rows": [ROW], "more": true, "next": {"id": "a", "$of": "8@3/ORDER"}}]}""".replace(
-                                "ORDER",
-                                "" + Scan.Origin.of(Samples.TABLE, null, 3).order()).replace("ROW", """
+                  {"rows": [ROW], "more": true, "next": {"id": "a", "$of": "8@3/ORDER/fffffffffffffffe"}}]}""".replace(
+                                        "ORDER",
+                                        ""
+                                                + Scan.Origin.of(Samples.TABLE, 0, null, 3)
+                                                        .order())
+                                .replace("ROW", """
                 {"raw": "AAE=", "id": "a", "n": 9223372036854775807, "x": "NaN", "on": null}"""))
                         .node());
     }

@@ -7,8 +7,11 @@ import static io.twinlog.simulation.Scripts.count;
 import static io.twinlog.simulation.Scripts.increment;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Scan;
+import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
@@ -143,12 +146,26 @@ class SecretSnapshotsTest {
     }
 
     @Test
-    @KnownBug(journal = "two-histories-share-table-ids", failsWith = "the next table's id")
-    void norDoTheyAfterAnEra() {
+    void afterAnEraTheyShareOneButAListingTellsTheTablesApart() {
         startAndTakeSnapshots(3);
         beginEra();
         snapshots = all.stream().map(OldCopies::take).toList();
-        expectNewTableIdsAfterAPowerCutAndTheSnapshots();
+        all.forEach(node -> node.host().jumpWallClock(3_600_000));
+        restartAll(SimulatedNode::cutPower);
+        int lostId = createAndFill("late");
+        Scan first = Scan.of("late").limit(1);
+        Scan next = cluster.await(db.reads().scanAsync(first)).next(first);
+
+        bootFromTheSnapshots();
+
+        assertThat(createAndFill("late")).isEqualTo(lostId);
+        assertThatThrownBy(() -> cluster.await(db.reads().scanAsync(next))).hasMessageContaining("made again");
+    }
+
+    private int createAndFill(String table) {
+        cluster.await(db.tables().createAsync(Scripts.counters(TableBuilder.diskTable(table))));
+        List.of("a", "b").forEach(id -> cluster.await(increment(db, id, table)));
+        return db.tables().lastKnownSchema().table(table).id();
     }
 
     @Test

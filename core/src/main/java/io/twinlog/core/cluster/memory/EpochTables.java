@@ -7,6 +7,7 @@ import io.twinlog.core.cluster.messages.Epoch;
 import io.twinlog.core.cluster.messages.PeerMessage;
 import io.twinlog.core.cluster.messages.PeerMessage.Stripe;
 import io.twinlog.core.cluster.messages.UnreadableEntryException;
+import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Entry;
@@ -28,7 +29,7 @@ public final class EpochTables {
 
     private final TreeMap<Long, Long> terms = new TreeMap<>();
     private final TreeMap<Long, Configuration> configurations = new TreeMap<>();
-    private long epoch;
+    private HistoryId history = HistoryId.UNKNOWN;
     private long firstApplied;
     private long applied;
     private long appliedTerm;
@@ -46,7 +47,7 @@ public final class EpochTables {
     }
 
     public long epoch() {
-        return epoch;
+        return history.epoch();
     }
 
     public long applied() {
@@ -81,7 +82,7 @@ public final class EpochTables {
     }
 
     public void beginEpoch(Epoch next) {
-        epoch = next.number();
+        history = new HistoryId(next.number(), next.fingerprint());
         clear(Position.START, next.voters(), true);
     }
 
@@ -89,7 +90,7 @@ public final class EpochTables {
     public void distrust() {
         whole = false;
         generation++;
-        machine.clear(epoch, Objects.requireNonNull(context.charter()).hashSeed());
+        machine.clear(history, Objects.requireNonNull(context.charter()).hashSeed());
     }
 
     /** @param last whether no stripe has more parts to come */
@@ -187,7 +188,7 @@ public final class EpochTables {
         terms.put(applied, appliedTerm);
         configurations.clear();
         configurations.put(applied, configuration);
-        machine.clear(epoch, Objects.requireNonNull(context.charter()).hashSeed());
+        machine.clear(history, Objects.requireNonNull(context.charter()).hashSeed());
     }
 
     private <T> void remember(NavigableMap<Long, T> history, T value) {

@@ -4,6 +4,7 @@ import io.twinlog.core.cluster.MemoryMachine;
 import io.twinlog.core.cluster.MemoryMachine.CopyPart;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.HistoryId;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -24,12 +25,12 @@ final class ToyMemory implements MemoryMachine {
     }
 
     @Override
-    public void clear(long newEpoch, long hashSeed) {
-        if (newEpoch < epoch) {
+    public void clear(HistoryId history, long hashSeed) {
+        if (history.epoch() < epoch) {
             throw new AssertionError("the epoch went back");
         }
         Arrays.fill(cells, 0);
-        epoch = newEpoch;
+        epoch = history.epoch();
         applied = 0;
         whole = true;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.cluster.MemoryMachine.CopyPart;
 import io.twinlog.core.engine.Engine;
+import io.twinlog.protocol.HistoryId;
 import io.twinlog.simulation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +49,7 @@ class AppliersTest extends EngineScenario {
             engine.readCopy(cursor, parts::add);
         }
 
-        engine.clear(engine.epoch(), 1);
+        engine.clear(new HistoryId(engine.epoch(), 1), 1);
         parts.forEach(engine::installCopy);
 
         assertThat(rowsOf(follower)).isEqualTo(ROWS);

@@ -12,7 +12,6 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Mirror;
 import io.twinlog.client.Options;
@@ -34,6 +33,7 @@ import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
+import io.twinlog.simulation.OldCopies;
 import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Task;
@@ -346,8 +346,9 @@ class ChangeTableTest extends EngineScenario {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void itHasThemThoughTheNodeThatItReadsFromIsFrozen(boolean retryRefusals) {
+    @CsvSource({"4, false", "4, true", "5, false"})
+    void itHasThemThoughTheNodeThatItReadsFromIsFrozen(int level, boolean retryRefusals) {
+        restartWith(3, level);
         putOneAndAHundredCents();
         SimulatedNode reader = follower();
         connectAnew(
@@ -361,17 +362,18 @@ class ChangeTableTest extends EngineScenario {
 
     @Test
     void andThoughNoNodeAnswersForAWhile() {
-        assertThat(answerWhoseNamesAreOutOfReach(3 * SECOND).getLong("count")).isOne();
+        assertThat(answerWhoseNamesAreOutOfReach(3 * SECOND, true).getLong("count"))
+                .isOne();
     }
 
     @Test
-    @KnownBug(journal = "s9-late-names-that-no-node-gives", failsWith = "its rows cannot be read")
     void andThoughNoneDoesUntilItsDeadline() {
-        assertThat(answerWhoseNamesAreOutOfReach(70 * SECOND).getLong("count")).isOne();
+        assertThat(answerWhoseNamesAreOutOfReach(70 * SECOND, false).getLong("count"))
+                .isOne();
     }
 
-    /** Every node freezes when the client first asks for the names. */
-    private Row answerWhoseNamesAreOutOfReach(long nanos) {
+    /** Every node freezes when the client first asks for the names. It need not if the lock manager knows them. */
+    private Row answerWhoseNamesAreOutOfReach(long nanos, boolean managerForgets) {
         putOneAndAHundredCents();
         CompletableFuture<Boolean> asked = new CompletableFuture<>();
         cluster.observeClients(new SimulatedClient.Observer() {
@@ -387,9 +389,28 @@ class ChangeTableTest extends EngineScenario {
             public void done(long clientId, long sequence) {}
         });
         connectAnew(options -> options);
-        Row row = lostAnswer(MEMORY, () -> giveCentsTheNameOfCount(cluster.connect()));
-        assertThat(asked).isDone();
+        Row row = lostAnswer(MEMORY, () -> {
+            giveCentsTheNameOfCount(cluster.connect());
+            if (managerForgets) {
+                passTheLeadToARestartedNode();
+            }
+        });
+        assertThat(asked.isDone()).isEqualTo(managerForgets);
         return row;
+    }
+
+    private void passTheLeadToARestartedNode() {
+        cluster.runFor(5 * SECOND);
+        SimulatedNode old = manager();
+        for (SimulatedNode node : cluster.nodesExcept(List.of(old))) {
+            node.kill();
+            node.start();
+            cluster.awaitReady(cluster.nodes());
+        }
+        cluster.isolate(List.of(old));
+        cluster.runFor(2 * SECOND);
+        cluster.heal();
+        cluster.awaitReady(cluster.nodes());
     }
 
     private void connectAnew(UnaryOperator<Options> adjust) {
@@ -398,13 +419,43 @@ class ChangeTableTest extends EngineScenario {
         await(db.tables().schemaAsync());
     }
 
-    @Test
-    void aLostAnswerIsNotReadWithTheWrongNamesIfTheyWereTradedAndTradedBack() {
+    @ParameterizedTest
+    @CsvSource({"4, and back", "5, was changed"})
+    void aLostAnswerIsNotReadWithTheWrongNamesIfTheyWereTradedAndTradedBack(int level, String why) {
+        restartWith(3, level);
         Row row = answerLostBetweenTwoTrades(() -> {
             crowdOutFormerTables();
             reset();
         });
-        assertThatThrownBy(() -> row.getLong("data")).hasMessageContaining("and back");
+        assertThatThrownBy(() -> row.getLong("data")).hasMessageContaining(why);
+    }
+
+    @Test
+    void norIsOneInANewEra() {
+        Row row = answerLostBetweenTwoTrades(this::beginEra);
+
+        assertThatThrownBy(() -> row.value("data")).hasMessageContaining("was changed");
+    }
+
+    private void beginEra() {
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.nodes().forEach(OldCopies::startRestored);
+        cluster.awaitReady(cluster.nodes());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostAnswerOfAnUnchangedTableIsReadWhateverTheNodesHaveForgotten(boolean inNewEra) {
+        await(increment(db, "a", DISK));
+        Row row = lostAnswer(DISK, () -> {
+            crowdOutFormerTables();
+            reset();
+            if (inNewEra) {
+                beginEra();
+            }
+        });
+
+        assertThat(row.getLong("count")).isOne();
     }
 
     /** A row whose count was called data when it was read. Its client has heard of neither change. */
@@ -438,17 +489,20 @@ class ChangeTableTest extends EngineScenario {
         assertThat(row.getLong("count")).isOne();
     }
 
-    @Test
-    void aLostAnswerWhoseNamesNoNodeRemembersIsNotReadWithTheWrongOnes() {
+    @ParameterizedTest
+    @CsvSource({"4, count", "5, was changed"})
+    void aLostAnswerWhoseNamesNoNodeRemembersIsNotReadWithTheWrongOnes(int level, String why) {
+        restartWith(3, level);
         Row row = answerLostOverARenameAndAReset(this::crowdOutFormerTables);
         assertThatThrownBy(() -> row.getLong("count"))
                 .isInstanceOf(IllegalStateException.class)
-                .hasMessageContainingAll("the call succeeded", "count");
+                .hasMessageContainingAll("the call succeeded", why);
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void norIsOneWhoseTableOrColumnsItsClientHadNotHeardOf(boolean knewTheTable) {
+    @CsvSource({"4, false", "4, true", "5, false", "5, true"})
+    void norIsOneWhoseTableOrColumnsItsClientHadNotHeardOf(int level, boolean knewTheTable) {
+        restartWith(3, level);
         Row row = answerLostOverUnheardNames(knewTheTable, this::crowdOutFormerTables);
         assertThatThrownBy(() -> row.value(knewTheTable ? "one" : "count")).hasMessageContaining("the call succeeded");
     }
@@ -482,8 +536,10 @@ class ChangeTableTest extends EngineScenario {
         });
     }
 
-    @Test
-    void aLostAnswerKeepsItsNamesOverAReset() {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void aLostAnswerKeepsItsNamesOverAReset(int level) {
+        restartWith(3, level);
         assertThat(answerLostOverARenameAndAReset(() -> {}).getLong("count")).isOne();
     }
 

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.port.Access;
 import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Identities;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.wire.ReplyCodec;
 import io.twinlog.simulation.SimulatedNode;
 import java.util.List;
@@ -53,6 +56,21 @@ class ProtocolVersionTest extends EngineScenario {
             assertThat(rejected.message())
                     .contains("versions 4 to ", "the client 1 to " + version, "upgrade the client to 0.5.0");
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 5, false", "5, 4, false", "5, 5, true"})
+    void schemasHaveIdentitiesOnlyFromVersion5(int level, int version, boolean identified) {
+        restartWith(3, level);
+        RawSession client = new RawSession(cluster, manager(), version, Access.OPEN).attach(7);
+        await(db.tables().dropAsync(DISK));
+        Reply.Done read = (Reply.Done) client.ask(client.call(1000, new Command.ReadSchema()));
+
+        assertThat(List.of(
+                        client.all(Reply.SchemaChanged.class).getLast().schema().identities(),
+                        client.all(Reply.SchemaEdited.class).getLast().edit().identities()))
+                .allMatch(sent -> sent.equals(Identities.NONE) != identified);
+        assertThat(Schema.read(new ByteSource(read.result())).identities()).isEqualTo(Identities.NONE);
     }
 
     private static byte tagOf(Reply reply) {

@@ -1,15 +1,23 @@
 package io.twinlog.simulation.engine;
 
+import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.TableBuilder.memoryTable;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.Mirror;
 import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.core.port.StoreKeys;
+import io.twinlog.core.state.StoredState;
+import io.twinlog.protocol.Identities;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What clients meet while the feature level rises under them. */
@@ -53,5 +61,31 @@ class RisingLevelTest extends EngineScenario {
         letTheLevelRise();
 
         assertThat(client.all(Reply.Welcome.class).getLast().version()).isEqualTo(Wire.HIGHEST_VERSION);
+    }
+
+    @Test
+    void identitiesAreStoredOnlyOnceTheLevelHasRisenAndAMirrorFollowsItsTableThroughout() {
+        startAt(FeatureLevel.RELEASE_0_5);
+        create(counters(diskTable(DISK)));
+        await(increment(db, "a", DISK));
+        Mirror mirror = await(db.mirrorAsync(DISK, List.of()));
+        assertThat(storedIdentities()).isEqualTo(Identities.NONE);
+
+        letTheLevelRise();
+        await(db.tables().changeAsync(DISK, TableChange.NONE.rename("count", "total")));
+
+        assertThat(storedIdentities().tables()).hasSize(2);
+        assertThat(mirror.get("a").orElseThrow().getLong("total")).isOne();
+    }
+
+    private Identities storedIdentities() {
+        cluster.runFor(2 * SECOND);
+        StoredState state = new StoredState();
+        manager()
+                .tableDisk()
+                .rows()
+                .subMap(new byte[] {StoreKeys.ENGINE}, new byte[] {StoreKeys.ROWS})
+                .forEach((key, value) -> state.add(new StoredRow(key, value)));
+        return state.schema().identities();
     }
 }

@@ -75,7 +75,7 @@ class SchemaCostTest extends EngineScenario {
             assertThat(edited.edit().tables()).hasSizeLessThan(2);
             followed = edited.edit().applyTo(followed);
         }
-        assertThat(followed).isEqualTo(schemaOn(manager()));
+        assertThat(followed).isEqualTo(schemaOn(manager()).withoutRowData());
     }
 
     @Test
@@ -90,7 +90,7 @@ class SchemaCostTest extends EngineScenario {
         deaf.getFirst().setDeaf(false);
         cluster.runFor(100 * MILLISECOND);
         assertThat(deaf.getFirst().all(Reply.SchemaChanged.class).getLast().schema())
-                .isEqualTo(schemaOn(node));
+                .isEqualTo(schemaOn(node).withoutRowData());
     }
 
     @Test
@@ -115,6 +115,8 @@ class SchemaCostTest extends EngineScenario {
         cluster.nodes().forEach(SimulatedNode::start);
         cluster.awaitReady(cluster.nodes());
 
-        assertThat(await(db.tables().schemaAsync())).isEqualTo(before);
+        assertThat(await(db.tables().schemaAsync()))
+                .isEqualTo(before.withoutRowData().in(schemaOn(manager()).history()));
+        assertThat(schemaOn(manager()).in(before.history())).isEqualTo(before);
     }
 }

@@ -6,13 +6,13 @@ import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Row;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedClient;
+import io.twinlog.simulation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -79,7 +79,6 @@ class WatchedSchemaTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "a-resumed-watch-misses-a-drop", failsWith = "the events of the resumed watch")
     void soDoesANewWatchThatResumesFromAVersionOfThatTable() {
         Version seen = run(steps -> steps.put(DISK, row("a", 1))).version();
         await(db.tables().dropAsync(DISK));
@@ -94,6 +93,34 @@ class WatchedSchemaTest extends EngineScenario {
                 .as("the events of the resumed watch")
                 .contains("Ended")
                 .doesNotContain("count=9");
+    }
+
+    @Test
+    void andOneOnANodeThatHasRestartedSinceTheDrop() {
+        Version seen = run(steps -> steps.put(DISK, row("a", 1))).version();
+        await(db.tables().dropAsync(DISK));
+        create(counters(diskTable(DISK)));
+        SimulatedNode restarted = manager();
+        failOver();
+        await(on(restarted).watchAsync(DISK, List.of(), seen, this::hear));
+        run(steps -> steps.put(DISK, row("a", 9)));
+        cluster.runFor(5 * SECOND);
+
+        assertThat(heard).containsExactly("Gap", "Ended");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"on_disk, false", "first_of_its_name, true"})
+    void aWatchThatMissedNoDropOfItsTableGoesOnAfterAReset(String table, boolean fromTheStart) {
+        Version start = run(_ -> {}).version();
+        await(db.tables().dropAsync(DISK));
+        Version made = await(db.tables().createAsync(counters(diskTable(table)).build()));
+        reset();
+        await(cluster.connect().watchAsync(table, List.of(), fromTheStart ? start : made, this::hear));
+        run(steps -> steps.put(table, row("a", 9)));
+        cluster.runFor(5 * SECOND);
+
+        assertThat(heard).containsExactly("Reset", "count=9");
     }
 
     @ParameterizedTest
