@@ -59,6 +59,7 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+        channel.closeFuture().addListener(_ -> onClosed());
         var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(hello.encode()));
         awaitReceipt(channel.pipeline().get(SslHandler.class) == null ? SILENCE_MILLIS : TLS_HELLO_MILLIS);
     }
@@ -153,9 +154,9 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
         Sockets.close(channel);
     }
 
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        feedChannel();
+    private void onClosed() {
+        waiting.forEach(ByteBuf::release);
+        waiting.clear();
         events.onEnded(greeted && !abandoned);
     }
 }

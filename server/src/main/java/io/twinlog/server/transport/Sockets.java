@@ -69,7 +69,10 @@ public final class Sockets {
                 PROBE_SECONDS);
     }
 
-    /** Hands an open connection to another thread, on which {@code then} runs before any later read. One that is ending takes none. */
+    /**
+     * Hands an open connection to another thread, on which {@code then} runs before any later read. One that is ending takes none.
+     * If the connection closes on the way, Netty removes its handlers before {@code channelInactive}, so only its close future tells.
+     */
     static void move(Channel channel, EventLoop thread, Runnable then) {
         if (thread.isShuttingDown()) {
             close(channel);
