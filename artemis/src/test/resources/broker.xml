@@ -4,7 +4,7 @@
     <persistence-enabled>false</persistence-enabled>
     <jmx-management-enabled>false</jmx-management-enabled>
     <acceptors>
-      <acceptor name="mqtt">tcp://127.0.0.1:${broker.port}?protocols=MQTT;backlog=4096</acceptor>
+      <acceptor name="mqtt">tcp://127.0.0.1:${broker.port}?protocols=MQTT,CORE;backlog=4096</acceptor>
     </acceptors>
     <security-settings>
       <security-setting match="#">

@@ -35,9 +35,10 @@ final class ArtemisSide {
     private static final VarHandle DESTROYED = PrivateFields.find(MQTTConnection.class, "destroyed", boolean.class);
     private static final long POLL_MILLIS = 5;
 
+    final MQTTConnection connection;
+
     private final ActiveMQServer server;
     private final SessionLimits limits;
-    private final MQTTConnection connection;
     private final ChannelHandlerContext context;
     private final ChannelHandlerContext lifeCycle;
     private final MQTTProtocolHandler handler;
@@ -76,10 +77,6 @@ final class ArtemisSide {
     /** The connection's own method of this name reads a field of its superclass, which it never sets. */
     static boolean isDestroyed(MQTTConnection connection) {
         return (boolean) DESTROYED.getVolatile(connection);
-    }
-
-    void use(Login login) {
-        login.addConnection(connection);
     }
 
     int mostPacketBytes() {

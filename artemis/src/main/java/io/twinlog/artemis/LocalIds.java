@@ -25,7 +25,8 @@ final class LocalIds {
     }
 
     /**
-     * Displaces the earlier connection, and completes when it is this one's turn. Empty if a later one has the ID.
+     * Displaces the earlier connection, and completes when it is this one's turn. Empty if a later one has the ID,
+     * or an open one of another user whose row was missing, as just after a reset.
      *
      * @param ended completes once Artemis is done with this connection
      */
@@ -36,7 +37,7 @@ final class LocalIds {
             CompletableFuture<?> ended,
             CompletableFuture<?> released) {
         Place other = latest.get(clientId);
-        if (other != null && other.admittedAt.compareTo(admittedAt) >= 0) {
+        if (other != null && (other.admittedAt.compareTo(admittedAt) >= 0 || keepsOut(other.holder, holder))) {
             return Optional.empty();
         }
         CompletableFuture<?> turn = other == null ? CompletableFuture.completedFuture(true) : other.gone;
@@ -47,6 +48,10 @@ final class LocalIds {
             other.holder.onLost(Loss.DISPLACED);
         }
         return Optional.of(turn);
+    }
+
+    private static boolean keepsOut(Turnstile owner, Turnstile newcomer) {
+        return owner.isOpen() && !newcomer.claimant().mayDisplace(owner.claimant());
     }
 
     private synchronized void forget(String clientId, Place place) {

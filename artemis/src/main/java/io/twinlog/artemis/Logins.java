@@ -2,120 +2,265 @@ package io.twinlog.artemis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import io.twinlog.artemis.Login.Verdict;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
-import org.apache.activemq.artemis.spi.core.security.jaas.NoCacheLoginException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The logins that a broker's connections use. Artemis logs each user in again every few seconds, and throws away what it has
- * acknowledged if that fails. So a login that is in use succeeds with no wait, and each new connection is checked apart.
+ * Keeps one rule for a broker: a connection lives only while its user's row accepts its password and client ID, and has every
+ * role that it has had. Safe on any thread.
+ *
+ * <p>Only the answer of a read decides, so an outage revokes nothing. News of a change merely says whom to read next. The users
+ * in use are also read in endless rounds, for a watch that is behind and for a change of the table's columns.
  */
 final class Logins implements AutoCloseable {
-    private static final long PATIENCE_MILLIS = 1000;
-    private static final long PROBE_PAUSE_MILLIS = 250;
-
-    private final Function<String, CompletableFuture<Users.Found>> users;
-    private final LoginsInUse inUse;
-    private final Cache<RemotingConnection, Set<Login>> checked =
-            Caffeine.newBuilder().weakKeys().build();
-    private final Set<Login> refreshing = ConcurrentHashMap.newKeySet();
-    /** Set from a look-up that was not answered in time, until the next that is. No thread waits meanwhile. */
-    private final AtomicBoolean outOfReach = new AtomicBoolean();
-
-    private volatile boolean closed;
-
-    Logins(LoginsInUse inUse, Function<String, CompletableFuture<Users.Found>> users) {
-        this.inUse = inUse;
-        this.users = users;
-    }
-
-    /** Empty unless the user is enabled and has this key. */
-    CompletableFuture<Optional<Login>> check(String user, byte[] key) {
-        return check(nameOf(user, new String(key, UTF_8)), Users.hash(key));
-    }
-
-    /** Like {@link #check}, for a thread that Artemis gives no other way than to wait. */
-    Optional<Login> checkNow(String user, String password) throws NoCacheLoginException {
-        return checkNow(nameOf(user, password));
-    }
-
-    /** Its roles are read again in the background, for the next time. */
-    Optional<Login> inUse(String user, String password) throws NoCacheLoginException {
-        Login login = inUse.find(nameOf(user, password)).orElse(null);
-        if (login != null && !login.isFresh() && refreshing.add(login)) {
-            var unused =
-                    check(login.name, login.name.keyHash()).whenComplete((found, error) -> refreshing.remove(login));
+    /**
+     * @param read how long a new login waits for its user's row
+     * @param rehash how long a connection lives while its password is checked against a row's new hashes
+     * @param round the pause after each {@link #ROUND_STEP} users of a round
+     */
+    record Times(Duration read, Duration rehash, Duration round) {
+        /** The slack lets the client's own error come first, which names each seat's problem. */
+        static Times withTimeout(Duration ofClient) {
+            return new Times(ofClient.plusMillis(250), Duration.ofSeconds(1), Duration.ofSeconds(1));
         }
-        if (login != null && login.isReplaced()) {
-            throw new NoCacheLoginException("the user was deleted, and its name is another's");
-        }
-        return Optional.ofNullable(login);
     }
 
-    /** Whether a connection of another protocol than MQTT may use a login, which may be in use only by older ones. */
-    boolean allows(RemotingConnection connection, Login login) throws NoCacheLoginException {
-        Set<Login> own = checked.get(connection, first -> ConcurrentHashMap.newKeySet());
-        boolean allowed = own.contains(login) || checkNow(login.name).isPresent();
-        if (allowed) {
-            own.add(login);
-            login.addConnection(connection);
-        }
-        return allowed;
+    private static final int ROUND_STEP = 256;
+
+    /** A user that has logins. */
+    private static final class Account {
+        final Set<Login> logins = new HashSet<>(2);
+        /** How many accepted logins have each password, by its {@link #textOf text}. */
+        final Map<String, Integer> inUse = new ConcurrentHashMap<>(1);
+
+        volatile User row = User.NOBODY;
     }
 
-    private static Login.Name nameOf(String user, String password) {
-        return new Login.Name(user, Users.hash(password.getBytes(UTF_8)));
+    private final ScheduledThreadPoolExecutor thread =
+            new ScheduledThreadPoolExecutor(1, Logins::newThread, new ThreadPoolExecutor.DiscardPolicy());
+    private final Map<String, Account> accounts = new ConcurrentHashMap<>();
+    private final UserReads reads;
+    private final PasswordChecks passwords;
+    private final Consumer<Set<String>> onNewRows;
+    private final Times times;
+    private Iterator<String> round = Collections.emptyIterator();
+
+    /** @param onNewRows hears of users that have changed or come into use, before any of their logins is accepted or revoked */
+    Logins(
+            Function<List<String>, CompletableFuture<List<User>>> table,
+            PasswordChecks passwords,
+            Consumer<Set<String>> onNewRows,
+            Times times) {
+        this.reads = new UserReads(table, this::onAnswer, user -> readAgain(user, true), thread);
+        this.passwords = passwords;
+        this.onNewRows = onNewRows;
+        this.times = times;
+        thread.setRemoveOnCancelPolicy(true);
+        var unused = after(times.round, this::stepRound);
     }
 
-    private CompletableFuture<Optional<Login>> check(Login.Name name, String keyHash) {
-        long askedAt = System.nanoTime();
-        return users.apply(name.user()).thenApply(found -> {
-            Optional<Login> accepted = found.user()
-                    .filter(user -> user.accepts(keyHash))
-                    .map(user -> inUse.findOrAdd(name, user, askedAt));
-            accepted.or(() -> inUse.find(name)).ifPresent(login -> inUse.learn(login, found, askedAt));
-            return accepted;
+    static Thread newThread(Runnable task) {
+        Thread made = new Thread(task, "twinlog-logins");
+        made.setDaemon(true);
+        return made;
+    }
+
+    /**
+     * Checks a new connection against a read that begins after this call. {@link #end} it when the connection has closed.
+     *
+     * @param onRevoked closes the connection, with no wait. It runs at most once, and only after an acceptance
+     */
+    Login open(String user, byte[] password, @Nullable String clientId, Runnable onRevoked) {
+        Login login = new Login(user, password, clientId, onRevoked);
+        thread.execute(() -> begin(login));
+        return login;
+    }
+
+    void end(Login login) {
+        thread.execute(() -> remove(login));
+    }
+
+    /** The user's roles, with no wait, if an open connection has this password. */
+    Optional<Set<String>> rolesInUse(String user, String password) {
+        return Optional.ofNullable(accounts.get(user))
+                .filter(account -> account.inUse.containsKey(textOf(password.getBytes(UTF_8))))
+                .map(account -> account.row.roles());
+    }
+
+    void onChange(String user) {
+        thread.execute(() -> readAgain(user, true));
+    }
+
+    void onMissedChanges() {
+        thread.execute(() -> accounts.keySet().forEach(user -> readAgain(user, false)));
+    }
+
+    private void begin(Login login) {
+        Account account = accounts.computeIfAbsent(login.user, first -> new Account());
+        account.logins.add(login);
+        Future<?> timeout =
+                after(times.read, () -> fail(login, new TimeoutException("Twinlog did not answer in time")));
+        var unused = reads.read(login.user, true).whenComplete((row, error) -> {
+            timeout.cancel(false);
+            if (error != null) {
+                fail(login, error);
+            } else {
+                login.firstRead.complete(row);
+                judge(login, account);
+            }
         });
     }
 
-    private Optional<Login> checkNow(Login.Name name) throws NoCacheLoginException {
-        if (outOfReach.get()) {
-            throw new NoCacheLoginException("Twinlog is out of reach");
+    private void stepRound() {
+        round = round.hasNext() ? round : accounts.keySet().iterator();
+        for (int i = 0; i < ROUND_STEP && round.hasNext(); i++) {
+            readAgain(round.next(), false);
         }
-        try {
-            return check(name, name.keyHash())
-                    .orTimeout(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
-                    .join();
-        } catch (CompletionException failure) {
-            if (!outOfReach.getAndSet(true)) {
-                probe();
-            }
-            throw new NoCacheLoginException("Twinlog did not answer: " + failure.getCause());
+        var unused = after(times.round, this::stepRound);
+    }
+
+    private void readAgain(String user, boolean isUrgent) {
+        if (accounts.containsKey(user)) {
+            var unused = reads.read(user, isUrgent);
         }
     }
 
-    private void probe() {
-        var unused = users.apply("").whenComplete((nobody, error) -> {
-            if (error == null) {
-                outOfReach.set(false);
-            } else if (!closed) {
-                CompletableFuture.delayedExecutor(PROBE_PAUSE_MILLIS, TimeUnit.MILLISECONDS)
-                        .execute(this::probe);
+    private void onAnswer(List<String> users, List<User> rows) {
+        Map<String, User> former = new HashMap<>();
+        for (int i = 0; i < users.size(); i++) {
+            Account account = accounts.get(users.get(i));
+            if (account != null && !account.row.equals(rows.get(i))) {
+                former.put(users.get(i), account.row);
+                account.row = rows.get(i);
             }
-        });
+        }
+        if (!former.isEmpty()) {
+            onNewRows.accept(former.keySet());
+        }
+        former.forEach((user, row) -> judgeAll(Objects.requireNonNull(accounts.get(user)), row));
+    }
+
+    private void judgeAll(Account account, User former) {
+        boolean lostARole = !account.row.roles().containsAll(former.roles());
+        for (Login login : List.copyOf(account.logins)) {
+            if (lostARole && login.acceptedBy != null) {
+                refuse(login, Verdict.BAD_USER);
+            } else if (login.firstRead.isDone()) {
+                judge(login, account);
+            }
+        }
+    }
+
+    private void judge(Login login, Account account) {
+        User row = account.row;
+        PasswordHash match = login.match;
+        if (login.onRevoked == null) {
+            return;
+        } else if (match != null && row.passwords().contains(match)) {
+            conclude(login, account, Optional.of(match));
+            return;
+        }
+        login.match = null;
+        if (match != null) {
+            var unused = after(times.rehash, () -> {
+                if (login.match == null) {
+                    refuse(login, Verdict.BAD_USER);
+                }
+            });
+        }
+        var unused = passwords
+                .find(row.passwords(), login.password)
+                .whenCompleteAsync(
+                        (found, error) -> {
+                            if (login.onRevoked == null || !account.row.equals(row)) {
+                                return;
+                            } else if (error != null) {
+                                fail(login, error);
+                            } else {
+                                conclude(login, account, found);
+                            }
+                        },
+                        thread);
+    }
+
+    private void conclude(Login login, Account account, Optional<PasswordHash> match) {
+        if (match.isEmpty()) {
+            refuse(login, Verdict.BAD_USER);
+        } else if (login.clientId != null && !account.row.mayUse(login.clientId)) {
+            refuse(login, Verdict.BAD_ID);
+        } else {
+            if (login.acceptedBy == null) {
+                account.inUse.merge(textOf(login.password), 1, Integer::sum);
+            }
+            login.match = match.get();
+            login.acceptedBy = account.row;
+            login.verdict.complete(Verdict.ACCEPTED);
+        }
+    }
+
+    private void fail(Login login, Throwable error) {
+        login.firstRead.completeExceptionally(error);
+        login.verdict.completeExceptionally(error);
+        refuse(login, Verdict.BAD_USER);
+    }
+
+    /** Revokes a login that was accepted before. */
+    private void refuse(Login login, Verdict why) {
+        Runnable revoke = login.acceptedBy == null ? null : login.onRevoked;
+        remove(login);
+        login.acceptedBy = null;
+        login.verdict.complete(why);
+        if (revoke != null) {
+            revoke.run();
+        }
+    }
+
+    private void remove(Login login) {
+        login.onRevoked = null;
+        Account account = accounts.get(login.user);
+        if (account == null || !account.logins.remove(login)) {
+            return;
+        }
+        if (login.acceptedBy != null) {
+            account.inUse.computeIfPresent(textOf(login.password), (text, count) -> count == 1 ? null : count - 1);
+        }
+        if (account.logins.isEmpty()) {
+            accounts.remove(login.user);
+            reads.cancel(login.user);
+        }
+    }
+
+    /** A broker may keep a password only as text, even if the client sent other bytes. */
+    private static String textOf(byte[] password) {
+        return PasswordHash.fingerprint(new String(password, UTF_8).getBytes(UTF_8));
+    }
+
+    private Future<?> after(Duration pause, Runnable task) {
+        return thread.schedule(task, pause.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     @Override
     public void close() {
-        closed = true;
+        thread.shutdownNow();
+        passwords.close();
     }
 }

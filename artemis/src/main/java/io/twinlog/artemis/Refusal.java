@@ -40,7 +40,6 @@ enum Refusal {
             return UNAVAILABLE;
         }
         return switch (failure.code()) {
-            case CONDITION_FAILED -> BAD_USER;
             case TOO_LARGE, ABORTED -> BAD_ID;
             default -> UNAVAILABLE;
         };

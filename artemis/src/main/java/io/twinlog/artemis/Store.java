@@ -8,9 +8,7 @@ import io.twinlog.registry.Registry;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
-import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
-import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +19,7 @@ final class Store implements AutoCloseable {
     private static final long WARNING_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     final Logins logins;
+    final ConnectionLogins connectionLogins;
     // These begin anew with each start of the broker, whose stop may drop the tasks that give places back.
     final LocalIds ids = new LocalIds();
     final BacklogRoom backlogs = new BacklogRoom();
@@ -30,7 +29,7 @@ final class Store implements AutoCloseable {
     private final String broker;
     private final Users users;
     private final UserWatch userWatch;
-    private final AtomicLong nextWarning = new AtomicLong(System.nanoTime());
+    private final Consumer<String> refusals = warningsNowAndThen();
     /** Replaced when the nodes have become another cluster, as after a restore. */
     private volatile Twinlog db;
     /** Replaced after each failure. Devices that connect meanwhile wait for the present attempt. */
@@ -40,30 +39,20 @@ final class Store implements AutoCloseable {
     private @Nullable String lastProblem;
     private volatile boolean closed;
 
-    Store(Settings settings, String broker) {
+    Store(Settings settings, String broker, SecurityCaches caches) {
         this.settings = settings;
         this.broker = broker;
         this.entrance = settings.entrances().get(0);
         this.db = entrance.client().connect();
-        this.users = new Users(settings.name());
-        LoginsInUse inUse = new LoginsInUse(Store::closeConnection);
-        this.logins = new Logins(inUse, user -> users.find(db, user));
-        this.userWatch = new UserWatch(users, inUse);
+        this.users = new Users(settings.name(), warningsNowAndThen());
+        this.logins = new Logins(
+                names -> users.find(db, names),
+                new PasswordChecks(Logins::newThread),
+                caches::forget,
+                Logins.Times.withTimeout(db.timeout()));
+        this.connectionLogins = new ConnectionLogins(logins, caches);
+        this.userWatch = new UserWatch(users, logins);
         open();
-    }
-
-    /** Artemis must hear of an MQTT connection's end from its {@link Turnstile}. */
-    private static void closeConnection(RemotingConnection connection) {
-        if (!connection.getTransportConnection().isOpen()) {
-            return;
-        }
-        String why = "its user's key has changed unseen, so the name may be another user's";
-        LOG.warn("The connection from {} is closed: {}", connection.getRemoteAddress(), why);
-        if (connection instanceof MQTTConnection) {
-            connection.getTransportConnection().forceClose();
-        } else {
-            var unused = CompletableFuture.runAsync(() -> connection.fail(new ActiveMQSecurityException(why)));
-        }
     }
 
     boolean hasTables(String name) {
@@ -77,9 +66,8 @@ final class Store implements AutoCloseable {
         Registry.Builder builder = Registry.of(db, broker)
                 .name(settings.name())
                 .ttl(settings.ttl())
-                .check(users::check);
-        registry = db.tables()
-                .createAsync(users.definition())
+                .byUser();
+        registry = users.create(db)
                 .thenCompose(created -> userWatch.start(db))
                 .thenCompose(watching -> builder.openAsync());
         var unused = registry.thenCompose(opened -> {
@@ -113,15 +101,21 @@ final class Store implements AutoCloseable {
         }
     }
 
-    /** Says now and then why Twinlog could not admit a client. The error names each seat's problem. */
+    /** Says why Twinlog could not admit a client. The error names each seat's problem. */
     void noteUnavailable(Throwable error) {
-        long now = System.nanoTime();
-        long due = nextWarning.get();
-        if (now - due >= 0 && nextWarning.compareAndSet(due, now + WARNING_PAUSE_NANOS)) {
-            LOG.warn(
-                    "MQTT clients are being refused: {}",
-                    TwinlogException.unwrap(error).getMessage());
-        }
+        refusals.accept("MQTT clients are being refused: "
+                + TwinlogException.unwrap(error).getMessage());
+    }
+
+    private static Consumer<String> warningsNowAndThen() {
+        AtomicLong nextWarning = new AtomicLong(System.nanoTime());
+        return warning -> {
+            long now = System.nanoTime();
+            long due = nextWarning.get();
+            if (now - due >= 0 && nextWarning.compareAndSet(due, now + WARNING_PAUSE_NANOS)) {
+                LOG.warn(warning);
+            }
+        };
     }
 
     CompletableFuture<Arrival> arrive() {

@@ -16,6 +16,7 @@ import io.twinlog.client.Arguments;
 import io.twinlog.protocol.Version;
 import io.twinlog.registry.Admission;
 import io.twinlog.registry.Arrival;
+import io.twinlog.registry.Claimant;
 import io.twinlog.registry.Listener;
 import io.twinlog.registry.Loss;
 import io.twinlog.registry.Registration;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class Turnstile extends ChannelDuplexHandler implements Listener {
     private static final byte SESSION_TAKEN_OVER = (byte) 0x8E;
     private static final byte SERVER_SHUTTING_DOWN = (byte) 0x8B;
+    private static final byte NOT_AUTHORIZED = (byte) 0x87;
 
     private enum State {
         NEW,
@@ -61,7 +63,7 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
     private @Nullable MqttConnectMessage connect;
     private boolean idIsAssigned;
     private boolean speaksMqtt5;
-    /** Set once Twinlog and Artemis have both accepted it, which also keeps it in use. */
+    /** Set once Twinlog and Artemis have both accepted it. */
     private @Nullable Login login;
 
     /** Set once all that is left is to deliver its packets, which no later connection need cut short. */
@@ -96,12 +98,17 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
         return Objects.requireNonNull(context);
     }
 
-    private boolean isOpen() {
+    boolean isOpen() {
         return context().channel().isActive();
     }
 
     private MqttConnectMessage connect() {
         return Objects.requireNonNull(connect);
+    }
+
+    /** Only once its user has been accepted. */
+    Claimant claimant() {
+        return Objects.requireNonNull(login).claimant();
     }
 
     private String clientId() {
@@ -169,11 +176,15 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
 
     private void checkUser(Arrival arrival) {
         MqttConnectPayload client = connect().payload();
-        then(store.logins.check(client.userName(), client.passwordInBytes()), found -> {
-            if (found.isEmpty()) {
-                refuse(Refusal.BAD_USER);
-            } else {
-                then(ticket.await(Intake.Step.VETTING), unused -> askArtemis(found.get(), arrival));
+        Login own = store.logins.open(
+                client.userName(), client.passwordInBytes(), clientId(), () -> onItsThread(this::onRevoked));
+        var unusedEnd = ended.thenRun(() -> store.logins.end(own));
+        store.connectionLogins.note(artemis.connection, own);
+        then(own.verdict, verdict -> {
+            switch (verdict) {
+                case BAD_USER -> refuse(Refusal.BAD_USER);
+                case BAD_ID -> refuse(Refusal.BAD_ID);
+                case ACCEPTED -> then(ticket.await(Intake.Step.VETTING), unused -> askArtemis(own, arrival));
             }
         });
     }
@@ -187,12 +198,13 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
 
     private void onAccepted(Login accepted, Arrival arrival) {
         login = accepted;
-        artemis.use(accepted);
         then(held.catchUp(), unused -> askForId(arrival));
     }
 
     private void askForId(Arrival arrival) {
-        Optional<LocalIds.Place> owner = artemis.allowsTakeovers() ? Optional.empty() : ids.latest(clientId());
+        Optional<LocalIds.Place> owner = ids.latest(clientId())
+                .filter(local -> !artemis.allowsTakeovers()
+                        || !claimant().mayDisplace(local.holder().claimant()));
         if (closed) {
             then(store.isFree(clientId()), this::deliverWithoutAdmission);
         } else if (owner.isEmpty()) {
@@ -205,11 +217,10 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
     }
 
     private void admit(Arrival arrival) {
-        MqttConnectPayload client = connect().payload();
-        Arguments arguments = Users.arguments(client.userName(), client.passwordInBytes());
+        Arrival ofUser = arrival.as(claimant());
         CompletableFuture<Admission> admission = artemis.allowsTakeovers()
-                ? arrival.admitAsync(clientId(), arguments, this)
-                : arrival.admitIfFreeAsync(clientId(), arguments, this);
+                ? ofUser.admitAsync(clientId(), Arguments.none(), this)
+                : ofUser.admitIfFreeAsync(clientId(), Arguments.none(), this);
         var unusedCancel = ended.thenRun(() -> admission.cancel(false));
         CompletableFuture<Boolean> released = ended.thenCompose(over -> admission)
                 .thenCompose(admitted -> {
@@ -274,8 +285,12 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
     /** From any thread. */
     @Override
     public void onLost(Loss why) {
+        onItsThread(() -> lose(why));
+    }
+
+    private void onItsThread(Runnable task) {
         try {
-            context().executor().execute(() -> lose(why));
+            context().executor().execute(task);
         } catch (RejectedExecutionException acceptorHasStopped) {
             // The connection is closed, and ends with its thread.
         }
@@ -285,10 +300,25 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
         loss = why;
         if (state == State.ADMITTING && !onlyDelivers) {
             refuse(Refusal.UNAVAILABLE);
-        } else if (state == State.OPEN && speaksMqtt5) {
-            byte reason = why == Loss.DISPLACED ? SESSION_TAKEN_OVER : SERVER_SHUTTING_DOWN;
-            closeWith(MqttMessageBuilders.disconnect().reasonCode(reason).build());
         } else if (state == State.OPEN) {
+            disconnect(why == Loss.DISPLACED ? SESSION_TAKEN_OVER : SERVER_SHUTTING_DOWN);
+        }
+    }
+
+    /** A client that has no CONNACK yet is told to try again, since its user may have lost only a role. */
+    private void onRevoked() {
+        held.discard();
+        if (state == State.ADMITTING) {
+            closeWith(Refusal.UNAVAILABLE.answer(speaksMqtt5));
+        } else {
+            disconnect(NOT_AUTHORIZED);
+        }
+    }
+
+    private void disconnect(byte reason) {
+        if (state == State.OPEN && speaksMqtt5) {
+            closeWith(MqttMessageBuilders.disconnect().reasonCode(reason).build());
+        } else {
             close();
         }
     }
@@ -314,7 +344,7 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
     /** A rightful client that has left would never hear of a refusal, so its packets are delivered all the same. */
     private void refuse(Refusal why) {
         boolean hasLeft = closed || held.hasDisconnect();
-        if (hasLeft && login != null && why != Refusal.BAD_USER) {
+        if (hasLeft && login != null) {
             deliverWithoutAdmission(false);
         } else {
             closeWith(why.answer(speaksMqtt5));

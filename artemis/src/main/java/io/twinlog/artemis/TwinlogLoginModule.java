@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeoutException;
 import javax.security.auth.Subject;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.callback.CallbackHandler;
@@ -32,7 +34,7 @@ public final class TwinlogLoginModule implements LoginModule {
     private Subject subject = new Subject();
     private CallbackHandler handler = callbacks -> {};
     private String tables = "mqtt";
-    private @Nullable Login login;
+    private @Nullable Credentials credentials;
 
     @Override
     public void initialize(Subject given, CallbackHandler asker, Map<String, ?> shared, Map<String, ?> options) {
@@ -52,34 +54,35 @@ public final class TwinlogLoginModule implements LoginModule {
             if (name.getName() == null || password.getPassword() == null) {
                 throw new FailedLoginException("a user and a password are needed");
             }
-            Login found = find(name.getName(), new String(password.getPassword()));
-            login = found;
+            Set<String> roles = check(name.getName(), new String(password.getPassword()));
             principals.add(new UserPrincipal(name.getName()));
-            found.roles().forEach(role -> principals.add(new RolePrincipal(role)));
+            roles.forEach(role -> principals.add(new RolePrincipal(role)));
             return true;
         } catch (IOException | UnsupportedCallbackException failure) {
             throw (LoginException) new LoginException(failure.getMessage()).initCause(failure);
         }
     }
 
-    /** Only a login that leads to a session may be one that is in use, since the plugin checks those. The console's does not. */
-    private Login find(String user, String password) throws LoginException {
+    private Set<String> check(String user, String password) throws LoginException {
+        credentials = new Credentials(user, password, Optional.empty(), null);
         RemotingConnection connection =
                 handler instanceof JaasCallbackHandler broker ? (RemotingConnection) CONNECTION.get(broker) : null;
-        Logins logins = TwinlogPlugin.storeOf(tables, connection)
+        ConnectionLogins logins = TwinlogPlugin.storeOf(tables, connection)
                 .orElseThrow(
                         () -> new NoCacheLoginException("no Twinlog plugin with the tables " + tables + " is running"))
-                .logins;
-        Optional<Login> found =
-                handler instanceof JaasCallbackHandler ? logins.inUse(user, password) : Optional.empty();
-        return (found.isPresent() ? found : logins.checkNow(user, password))
-                .orElseThrow(() -> new FailedLoginException("the user or the password is wrong"));
+                .connectionLogins;
+        try {
+            credentials = new Credentials(user, password, logins.roles(user, password, connection), logins);
+            return credentials.roles().orElseThrow(() -> new FailedLoginException("the user or the password is wrong"));
+        } catch (TimeoutException outage) {
+            throw new NoCacheLoginException(outage.getMessage());
+        }
     }
 
     @Override
     public boolean commit() {
-        if (login != null) {
-            subject.getPrivateCredentials().add(login);
+        if (credentials != null) {
+            subject.getPrivateCredentials().add(credentials);
         }
         subject.getPrincipals().addAll(principals);
         return !principals.isEmpty();
@@ -94,9 +97,9 @@ public final class TwinlogLoginModule implements LoginModule {
     public boolean logout() {
         principals.forEach(subject.getPrincipals()::remove);
         principals.clear();
-        if (login != null) {
-            subject.getPrivateCredentials().remove(login);
-            login = null;
+        if (credentials != null) {
+            subject.getPrivateCredentials().remove(credentials);
+            credentials = null;
         }
         return true;
     }

@@ -24,7 +24,6 @@ import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.plugin.ActiveMQServerPlugin;
 import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 import org.apache.activemq.artemis.spi.core.protocol.SessionCallback;
-import org.apache.activemq.artemis.spi.core.security.jaas.NoCacheLoginException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +67,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
 
     @Override
     public void registered(ActiveMQServer server) {
+        LoginModuleOrder.check(server);
         limits = new SessionLimits(server);
         broker = server;
         server.registerActivateCallback(new ActivateCallback() {
@@ -93,7 +93,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
         Settings given = settings != null ? settings : Settings.read(Map.of());
         if (store == null) {
             store = new Store(
-                    given, given.broker().orElse(server.getConfiguration().getName()));
+                    given, given.broker().orElse(server.getConfiguration().getName()), new SecurityCaches(server));
             RUNNING.add(this);
         }
     }
@@ -120,6 +120,9 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             STORES.put(connection, open);
         }
         if (!(connection instanceof MQTTConnection mqtt)) {
+            if (open != null) {
+                open.connectionLogins.track(connection);
+            }
             return;
         }
         Channel channel =
@@ -156,25 +159,17 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             Map<SimpleString, RoutingType> prefixes)
             throws ActiveMQSecurityException {
         Store open = store;
-        if (open == null
-                || connection == null
-                || connection instanceof MQTTConnection
-                || connection.getSubject() == null) {
+        if (open == null || connection == null) {
             return;
         }
-        if (user != null && Objects.requireNonNull(limits).keepsTheRest(user)) {
+        if (user != null
+                && !(connection instanceof MQTTConnection)
+                && connection.getSubject() != null
+                && Objects.requireNonNull(limits).keepsTheRest(user)) {
             throw new ActiveMQSecurityException(
                     "the user's remaining sessions are kept for MQTT clients that are connecting");
         }
-        for (Login login : connection.getSubject().getPrivateCredentials(Login.class)) {
-            try {
-                if (login.name.user().equals(user) && !open.logins.allows(connection, login)) {
-                    throw new ActiveMQSecurityException("the user or the password is wrong");
-                }
-            } catch (NoCacheLoginException outage) {
-                throw new ActiveMQSecurityException(outage.getMessage());
-            }
-        }
+        open.connectionLogins.beforeSession(connection, user);
     }
 
     /** The store of the connection's broker. For a login with none, that of the oldest running plugin whose tables have this name. */

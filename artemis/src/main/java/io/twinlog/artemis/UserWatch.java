@@ -1,21 +1,18 @@
 package io.twinlog.artemis;
 
-import io.twinlog.client.Row;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Tells the logins in use what happens to their users' rows. A look-up cannot tell a new key from a new user of the same name. */
+/** Tells the logins whose row has changed, or that any may have. */
 final class UserWatch {
     private final Users users;
-    private final LoginsInUse logins;
+    private final Logins logins;
     private @Nullable Twinlog watched;
 
-    UserWatch(Users users, LoginsInUse logins) {
+    UserWatch(Users users, Logins logins) {
         this.users = users;
         this.logins = logins;
     }
@@ -26,47 +23,36 @@ final class UserWatch {
             return CompletableFuture.completedFuture(true);
         }
         watched = db;
-        return watch(db);
+        return watch(db, 0);
     }
 
-    private CompletableFuture<Boolean> watch(Twinlog db) {
+    private CompletableFuture<Boolean> watch(Twinlog db, int failures) {
         return db.watchAsync(users.table, List.of(), null, event -> {
                     if (event instanceof WatchEvent.Changes batch) {
-                        batch.changes().forEach(this::tell);
-                        logins.onWatched(batch.through());
-                    } else if (event instanceof WatchEvent.Gap gap) {
-                        logins.onWatched(gap.resumesAfter());
-                    } else if (event instanceof WatchEvent.Reset reset) {
-                        logins.onWatched(reset.start());
-                    } else if (event instanceof WatchEvent.Ended) {
-                        watchLater(db);
+                        batch.changes()
+                                .forEach(change -> logins.onChange(change.row().getString("name")));
+                    } else {
+                        logins.onMissedChanges();
+                    }
+                    if (event instanceof WatchEvent.Ended) {
+                        watchLater(db, 0);
                     }
                 })
                 .handle((watch, error) -> {
                     if (error != null) {
-                        watchLater(db);
+                        watchLater(db, failures + 1);
                     } else {
-                        logins.onWatched(watch.start());
+                        logins.onMissedChanges();
                     }
                     return error == null;
                 });
     }
 
-    private void watchLater(Twinlog db) {
-        CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(() -> {
+    private void watchLater(Twinlog db, int failures) {
+        db.threads().backOff(failures, () -> {
             if (!db.isClosed()) {
-                var unused = watch(db);
+                var unused = watch(db, failures);
             }
         });
-    }
-
-    private void tell(WatchEvent.Change change) {
-        for (Login login : logins.ofUser(change.row().getString("name"))) {
-            login.follow(user(change.oldRow()), user(change.newRow()), change.version());
-        }
-    }
-
-    private static Optional<Users.User> user(@Nullable Row row) {
-        return Optional.ofNullable(row).map(Users::read);
     }
 }

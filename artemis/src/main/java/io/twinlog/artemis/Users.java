@@ -13,83 +13,113 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
-import io.twinlog.protocol.Version;
-import io.twinlog.registry.Claim;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
-/** The disk table of users. A password is a long random key, so its SHA-256 is all that needs to be kept. */
+/** The disk table of users. */
 final class Users {
-    record User(String keyHash, boolean enabled, List<String> roles) {
-        boolean accepts(String givenHash) {
-            return enabled && keyHash.equals(givenHash);
-        }
-    }
+    /** A wrong password is checked against each of them. */
+    private static final int MOST_PASSWORDS = 16;
 
-    /** A look-up's answer, and the version at which it held. */
-    record Found(Optional<User> user, Version version) {}
+    private static final String CLIENT_IDS = "clientIds";
 
     final String table;
+    private final Consumer<String> warnings;
 
-    Users(String name) {
-        table = name + "_users";
+    Users(String name, Consumer<String> warnings) {
+        this.table = name + "_users";
+        this.warnings = warnings;
     }
 
-    TableDefinition definition() {
-        return diskTable(table)
+    /** The patterns are an added column, so that the definition without them still fits. A table that lacks it has none. */
+    CompletableFuture<Boolean> create(Twinlog db) {
+        TableDefinition definition = diskTable(table)
                 .key("name", STRING)
                 .column("keyHash", STRING)
                 .column("enabled", BOOL)
                 .column("roles", STRING)
                 .build();
+        return db.tables()
+                .createAsync(definition)
+                .thenCompose(created -> db.tables()
+                        .changeAsync(table, TableChange.NONE.add(CLIENT_IDS, STRING))
+                        .thenApply(added -> true)
+                        .exceptionallyCompose(error -> is(error, ErrorCode.FORBIDDEN)
+                                ? CompletableFuture.completedFuture(false)
+                                : CompletableFuture.failedFuture(error)));
     }
 
-    /** Takes {@link #arguments}. */
-    void check(Steps steps, Claim claim) {
-        steps.get(table, with("name", claim.arg(0)))
-                .expect(with("keyHash", claim.arg(1)).and("enabled", true))
-                .quiet();
-    }
-
-    static Arguments arguments(String user, byte[] key) {
-        return Arguments.of(user, hash(key));
-    }
-
-    CompletableFuture<Found> find(Twinlog db, String name) {
+    /** One user for each name, with every change that was acknowledged before this call. */
+    CompletableFuture<List<User>> find(Twinlog db, List<String> names) {
         Steps steps = new Steps();
-        RowStep get = steps.get(table, with("name", name));
-        return db.reads()
-                .runAsync(Prepared.once(steps.toProgram()), Arguments.none())
-                .thenApply(result -> new Found(result.row(get).map(Users::read), result.version()))
-                .exceptionallyCompose(error -> TwinlogException.unwrap(error) instanceof TwinlogException failure
-                                && (failure.code() == ErrorCode.TOO_LARGE || failure.code() == ErrorCode.NO_SUCH_TABLE)
-                        ? CompletableFuture.completedFuture(new Found(Optional.empty(), Version.ZERO))
-                        : CompletableFuture.failedFuture(error));
+        List<RowStep> gets =
+                names.stream().map(name -> steps.get(table, with("name", name))).toList();
+        return CompletableFuture.completedFuture(steps)
+                .thenCompose(all -> db.reads().runAsync(Prepared.once(all.toProgram()), Arguments.none()))
+                .thenApply(result -> gets.stream()
+                        .map(get -> result.row(get).map(this::read).orElse(User.NOBODY))
+                        .toList())
+                .exceptionallyCompose(error -> {
+                    if (is(error, ErrorCode.TOO_LARGE) && names.size() > 1) {
+                        return findByHalves(db, names);
+                    }
+                    return is(error, ErrorCode.TOO_LARGE) || is(error, ErrorCode.NO_SUCH_TABLE)
+                            ? CompletableFuture.completedFuture(
+                                    names.stream().map(name -> User.NOBODY).toList())
+                            : CompletableFuture.failedFuture(error);
+                });
     }
 
-    static User read(Row row) {
-        List<String> roles = Arrays.stream(text(row, "roles").split(",", -1))
-                .map(String::strip)
-                .filter(role -> !role.isEmpty())
-                .toList();
-        return new User(text(row, "keyHash"), !row.isNull("enabled") && row.getBoolean("enabled"), roles);
+    private CompletableFuture<List<User>> findByHalves(Twinlog db, List<String> names) {
+        int half = names.size() / 2;
+        return find(db, names.subList(0, half))
+                .thenCombine(
+                        find(db, names.subList(half, names.size())),
+                        (first, second) ->
+                                Stream.concat(first.stream(), second.stream()).toList());
     }
 
-    private static String text(Row row, String column) {
-        return row.isNull(column) ? "" : row.getString(column);
+    private static boolean is(Throwable error, ErrorCode code) {
+        return TwinlogException.unwrap(error) instanceof TwinlogException failure && failure.code() == code;
     }
 
-    static String hash(byte[] key) {
-        try {
-            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(key));
-        } catch (NoSuchAlgorithmException impossible) {
-            throw new IllegalStateException(impossible);
+    private User read(Row row) {
+        if (row.isNull("enabled") || !row.getBoolean("enabled")) {
+            return User.NOBODY;
         }
+        List<String> hashes = items(row, "keyHash");
+        List<PasswordHash> passwords = hashes.stream()
+                .flatMap(text -> PasswordHash.parse(text).stream())
+                .limit(MOST_PASSWORDS)
+                .toList();
+        if (passwords.size() < hashes.size()) {
+            warnings.accept("The keyHash of " + Failure.quote(row.getString("name")) + " in " + table
+                    + " has an entry that is ignored, since it is no hash of a known form or comes after the first "
+                    + MOST_PASSWORDS);
+        }
+        boolean hasPatterns = row.table().definition().columns().stream()
+                .anyMatch(column -> column.name().equals(CLIENT_IDS));
+        return new User(
+                passwords,
+                Set.copyOf(items(row, "roles")),
+                hasPatterns
+                        ? items(row, CLIENT_IDS).stream()
+                                .map(ClientIdPattern::parse)
+                                .toList()
+                        : List.of());
+    }
+
+    private static List<String> items(Row row, String column) {
+        return Arrays.stream((row.isNull(column) ? "" : row.getString(column)).split(",", -1))
+                .map(String::strip)
+                .filter(item -> !item.isEmpty())
+                .toList();
     }
 }

@@ -16,7 +16,6 @@ import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSession;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionCallback;
 import org.apache.activemq.artemis.core.remoting.impl.netty.NettyServerConnection;
 import org.apache.activemq.artemis.core.remoting.impl.netty.TransportConstants;
-import org.apache.activemq.artemis.core.security.impl.SecurityStoreImpl;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.routing.ConnectionRouter;
 import org.apache.activemq.artemis.core.server.routing.targets.TargetResult;
@@ -70,7 +69,7 @@ record Vetting(
         try {
             return validate(client);
         } catch (ActiveMQSecurityException denied) {
-            if (!forgetDenials()) {
+            if (!new SecurityCaches(server).forgetDenials()) {
                 throw denied;
             }
             return validate(client);
@@ -83,13 +82,6 @@ record Vetting(
 
     private static String password(MqttConnectPayload client) {
         return new String(client.passwordInBytes(), UTF_8);
-    }
-
-    /** A denial that Artemis remembers may be older than the user, or date from an outage. */
-    private boolean forgetDenials() {
-        return server.getSecurityStore() instanceof SecurityStoreImpl security
-                && security.getAuthenticationCache() != null
-                && security.getAuthenticationCache().asMap().values().removeIf(entry -> !entry.getA());
     }
 
     private Optional<MqttMessage> route(MqttConnectPayload client, @Nullable String user, boolean speaksMqtt5)

@@ -13,7 +13,7 @@ import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
 import io.netty.handler.codec.mqtt.MqttVersion;
-import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Columns;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.FreePorts;
 import io.twinlog.launcher.LocalCluster;
@@ -37,6 +37,7 @@ import org.apache.activemq.artemis.api.core.client.ClientSession;
 import org.apache.activemq.artemis.api.core.client.ServerLocator;
 import org.apache.activemq.artemis.core.config.Configuration;
 import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
+import org.apache.activemq.artemis.core.management.impl.ManagementRemotingConnection;
 import org.apache.activemq.artemis.core.security.CheckType;
 import org.apache.activemq.artemis.core.security.Role;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
@@ -51,8 +52,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two brokers that form a cluster, speak a second protocol, have {@link Neighbors}, and log their users in again five times a second. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -80,8 +79,10 @@ class ClusteredBrokersTest {
         east = BrokerProcess.clustered(folder, "east", connect, ports, ports + 4);
         west = BrokerProcess.clustered(folder, "west", connect, ports + 4, ports);
         List.of(east, west).forEach(broker -> broker.awaitLog("Twinlog admits").awaitLog("AMQ221027"));
-        for (String user : List.of("ada", "slow", "limited", "single", "pair", "dropped", "intercepted", "barred")) {
-            putUser(user, KEY, true, "devices");
+        putUser("ada", KEY, true, "devices");
+        // They may take any ID, so that only the refusal under test keeps them from displacing ada.
+        for (String user : List.of("slow", "limited", "single", "pair", "dropped", "intercepted", "barred")) {
+            db.put("mqtt_users", row(user, KEY, true, "devices").and("clientIds", "*"));
         }
     }
 
@@ -125,25 +126,6 @@ class ClusteredBrokersTest {
             cluster.resume("n1");
         }
         admitted(east.port, as("late").username("newcomer"));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aNewKeyOrADisabledUserRefusesOnlyNewConnections(boolean enabled) throws Exception {
-        String user = "user-" + enabled;
-        putUser(user, KEY, true, "devices");
-        BareClient device = admitted(east.port, as(user).username(user));
-        putUser(user, enabled ? "new".getBytes(UTF_8) : KEY, enabled, "devices");
-        Thread.sleep(1500);
-
-        assertThat(device.publish("news", "still here")).isTrue();
-        assertThat(connect(east.port, as("other").username(user)).answer()).isEqualTo(4);
-        assertThatThrownBy(() -> coreSession(user)).isInstanceOf(ActiveMQSecurityException.class);
-        assertThat(device.publish("news", "still here")).isTrue();
-
-        putUser(user, KEY, false, "");
-        eventually(() ->
-                assertThat(device.subscribe("secrets" + System.nanoTime())).isFalse());
     }
 
     @Test
@@ -260,12 +242,11 @@ class ClusteredBrokersTest {
 
         eventually(() -> {
             assertThat(later.publish("private", "mine")).isTrue();
-            return assertThat(old.publish("private", "not mine")).isFalse();
+            return assertThat(old.isLive()).isFalse();
         });
     }
 
     @Test
-    @KnownBug(journal = "b10-any-user-takes-any-id", failsWith = "the owner of adas")
     void aUserWithNoRightsCannotTakeAnothersId() throws Exception {
         putUser("stranger", KEY, true, "");
         BareClient owner = admitted(east.port, as("adas"));
@@ -285,17 +266,22 @@ class ClusteredBrokersTest {
             plugin.registered(broker);
             opened.add(() -> plugin.unregistered(broker));
         }
-        RemotingConnection connection = LoginsTest.connection();
+        RemotingConnection connection = new ManagementRemotingConnection();
         plugins.get(1).afterCreateConnection(connection);
         putUser("lasting", KEY, true, "devices");
-        Subject accepted = eventually(() -> logIn("lasting", "mqtt", connection));
-        // From here on only a login that is in use succeeds.
-        putUser("lasting", KEY, false, "devices");
+        Logins logins = TwinlogPlugin.storeOf("mqtt", connection).orElseThrow().logins;
+        eventually(() ->
+                assertThat(logins.open("lasting", KEY, null, () -> {}).verdict).succeedsWithin(PATIENCE));
         plugins.get(0).unregistered(broker);
 
-        Subject again = logIn("lasting", "mqtt", connection);
-        assertThat(again.getPrincipals()).contains(new RolePrincipal("devices"));
-        assertThat(again.getPrivateCredentials()).hasSize(1).isEqualTo(accepted.getPrivateCredentials());
+        // In an outage only a login that is in use succeeds.
+        cluster.pause("n1");
+        try {
+            assertThat(logIn("lasting", "mqtt", connection).getPrincipals()).contains(new RolePrincipal("devices"));
+            assertThatThrownBy(() -> logIn("lasting", "mqtt", null)).isInstanceOf(LoginException.class);
+        } finally {
+            cluster.resume("n1");
+        }
         assertThatThrownBy(() -> logIn("lasting", "unrelated", connection)).isInstanceOf(LoginException.class);
     }
 
@@ -356,7 +342,16 @@ class ClusteredBrokersTest {
 
     @Test
     void aTableThatIsGoneHasNoUsersAndIsNoOutage() {
-        assertThat(new Users("dropped").find(db, "ada").join().user()).isEmpty();
+        assertThat(new Users("dropped", warning -> {}).find(db, List.of("ada")).join())
+                .containsExactly(User.NOBODY);
+    }
+
+    @Test
+    void aNameThatIsTooLongDoesNotHideTheUsersThatAreReadWithIt() {
+        List<String> names = List.of("ada", "x".repeat(9000), "slow");
+        assertThat(new Users("mqtt", warning -> {}).find(db, names).join())
+                .extracting(User::roles)
+                .containsExactly(Set.of("devices"), Set.of(), Set.of("devices"));
     }
 
     @Test
@@ -497,12 +492,16 @@ class ClusteredBrokersTest {
     }
 
     private static void putUser(String name, byte[] key, boolean enabled, String roles) {
-        db.put(
-                "mqtt_users",
-                with("name", name)
-                        .and("keyHash", Users.hash(key))
-                        .and("enabled", enabled)
-                        .and("roles", roles));
+        db.put("mqtt_users", row(name, key, enabled, roles));
+    }
+
+    private static Columns row(String name, byte[] key, boolean enabled, String roles) {
+        return with("name", name)
+                .and(
+                        "keyHash",
+                        PasswordHash.of(key, PasswordHash.DEFAULT_ROUNDS).text())
+                .and("enabled", enabled)
+                .and("roles", roles);
     }
 
     private static ConnectBuilder as(String clientId) {
@@ -519,16 +518,10 @@ class ClusteredBrokersTest {
         return client.send(connect.build());
     }
 
-    /** It tries again for want of Twinlog, as a real device does. */
     private BareClient admitted(int port, ConnectBuilder connect) throws IOException {
-        while (true) {
-            BareClient client = connect(port, connect);
-            int answer = client.answer();
-            if (answer != UNAVAILABLE) {
-                assertThat(answer).isZero();
-                return client;
-            }
-        }
+        BareClient client = BareClient.admitted(port, connect.build());
+        opened.add(client);
+        return client;
     }
 
     private static void sendAndLeave(ConnectBuilder connect, String text) throws IOException {

@@ -38,7 +38,10 @@ final class ConnectBenchmark {
             db.put(
                     "mqtt_users",
                     with("name", "ada")
-                            .and("keyHash", Users.hash("key".getBytes(UTF_8)))
+                            .and(
+                                    "keyHash",
+                                    PasswordHash.of("key".getBytes(UTF_8), PasswordHash.DEFAULT_ROUNDS)
+                                            .text())
                             .and("enabled", true));
             for (int round = 0; round <= 3; round++) {
                 for (BrokerProcess broker : List.of(plain, plugged)) {

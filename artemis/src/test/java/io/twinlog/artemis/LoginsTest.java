@@ -3,192 +3,201 @@ package io.twinlog.artemis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
-import io.twinlog.protocol.Version;
-import java.lang.reflect.Proxy;
-import java.util.ArrayList;
+import io.twinlog.artemis.Login.Verdict;
+import io.twinlog.launcher.Waiting;
+import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
-/** What a broker makes of changes to one user's row. */
+/** What a broker makes of changes to its users' rows. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LoginsTest {
-    private static final String KEY_HASH = Users.hash("key".getBytes(UTF_8));
-    private static final Login.Name NAME = new Login.Name("ada", KEY_HASH);
+    private static final Duration NEVER = Duration.ofDays(1);
+    private static final byte[] KEY = "key".getBytes(UTF_8);
+    private static final byte[] OTHER_KEY = "other".getBytes(UTF_8);
+    private static final PasswordHash HASH = PasswordHash.of(KEY, 1);
+    private static final PasswordHash OTHER_HASH = PasswordHash.of(OTHER_KEY, 1);
 
-    private final List<RemotingConnection> closed = new ArrayList<>();
-    private final LoginsInUse inUse = new LoginsInUse(closed::add);
-    private final RemotingConnection connection = connection();
-    private final Login login = new Login(NAME, user(KEY_HASH, true).orElseThrow(), System.nanoTime() - 1, Set.of());
-    private Optional<Users.User> row = user(KEY_HASH, true);
+    private record Connection(Login login, CompletableFuture<Boolean> revoked) {}
 
-    @BeforeEach
-    void connect() {
-        login.addConnection(connection);
+    private final Map<String, User> rows = new ConcurrentHashMap<>(Map.of("ada", user(HASH, "devices")));
+    private final BlockingQueue<List<String>> reads = new LinkedBlockingQueue<>();
+    /** Each read takes its rows at once, and is answered after this. */
+    private volatile CompletableFuture<Boolean> network = CompletableFuture.completedFuture(true);
+
+    private Logins logins = logins(new PasswordChecks(Logins::newThread), new Logins.Times(NEVER, NEVER, NEVER));
+
+    @AfterEach
+    void close() {
+        logins.close();
     }
 
     @Test
-    void aDeletedUsersLoginGetsNoRolesFromALaterUserWithAnotherKey() {
-        learn(Optional.empty(), 2);
-        learn(user("another", true), 3);
-        assertThat(login.roles()).isEmpty();
-
-        learn(user(KEY_HASH, true), 4);
-        assertThat(login.roles()).containsExactly("devices");
-        learn(user("another", true), 5);
-        assertThat(login.roles()).containsExactly("devices");
-    }
-
-    @Test
-    void aDeleteBetweenTwoLookUpsIsNoChangeOfKey() {
-        login.follow(row, Optional.empty(), at(1));
-        login.follow(Optional.empty(), user("another", true), at(2));
-        assertThat(login.isReplaced()).isTrue();
-        learn(user("another", true), 2);
-        assertThat(login.roles()).isEmpty();
-    }
-
-    @Test
-    void aRowWithAnotherKeyAddsRolesOnlyIfTheKeyWasSeenToChange() {
-        Optional<Users.User> wider = Optional.of(new Users.User("another", true, List.of("devices", "admins")));
-        learn(wider, 1);
-        assertThat(login.roles()).containsExactly("devices");
-
-        login.follow(row, wider, at(1));
-        learn(wider, 2);
-        assertThat(login.roles()).containsExactly("devices", "admins");
-    }
-
-    @Test
-    void aChangeOfKeyThatTheWatchMissedClosesTheConnections() {
-        learn(user("a later user's", true), 2);
-        inUse.onWatched(at(1));
-        assertThat(closed).isEmpty();
-        inUse.onWatched(at(2));
-        assertThat(closed).hasSize(1);
-    }
-
-    @Test
-    void beforeTheWatchCatchesUpALoginHasNoRoleThatOnlyOneOfTwoUsersHas() {
-        learn(Optional.of(new Users.User("a later user's", true, List.of("admins"))), 2);
-        assertThat(login.roles()).isEmpty();
-    }
-
-    @Test
-    void rolesThatALaterUserSharesEndWithoutTheWatch() {
-        learn(user("a later user's", true), 2);
-        inUse.learn(login, new Users.Found(user("a later user's", true), at(2)), System.nanoTime() + Login.DOUBT_NANOS);
-        assertThat(closed).as("the deleted user's connections").hasSize(1);
-    }
-
-    @Test
-    void aLookUpAfterAGapClosesTheConnectionsAtOnce() {
-        inUse.onWatched(at(2));
-        learn(user("a later user's", true), 2);
-        assertThat(closed).hasSize(1);
-    }
-
-    @Test
-    void aChangeOfKeyThatTheWatchTellsLateClosesNothing() {
-        learn(user("second", true), 1);
-        login.follow(row, user("second", true), at(1));
-        login.follow(user("second", true), user("third", true), at(2));
-        inUse.onWatched(at(2));
-        learn(user("third", true), 2);
-        assertThat(closed).isEmpty();
-    }
-
-    @Test
-    void aLoginOutlastsLateNewsOfTheUsersBeforeIt() {
-        learn(row, 3);
-        login.follow(user("earlier", true), Optional.empty(), at(1));
-        login.follow(Optional.empty(), user("first key", true), at(2));
-        assertThat(login.isReplaced()).isFalse();
-        login.follow(user("first key", true), row, at(3));
-        assertThat(login.isReplaced()).isFalse();
-        assertThat(login.roles()).containsExactly("devices");
-    }
-
-    @Test
-    @KnownBug(journal = "a-user-replaced-in-one-transaction", failsWith = "the replaced user's roles")
     void aUserThatOneTransactionReplacedHasNoRoles() {
-        login.follow(row, user("a later user's", true), at(1));
-        learn(user("a later user's", true), 1);
-        assertThat(login.roles()).as("the replaced user's roles").isEmpty();
+        Connection old = accepted();
+        change(user(OTHER_HASH, "devices"));
+        old.revoked.join();
+        assertThat(old.login.roles()).isEmpty();
+        assertThat(logins.rolesInUse("ada", "key")).isEmpty();
     }
 
     @Test
-    void aLateLookUpDoesNotUndoADelete() {
-        long askedAt = System.nanoTime() - 1;
-        login.follow(row, Optional.empty(), at(2));
-        login.follow(Optional.empty(), user("another", true), at(3));
-        inUse.learn(login, new Users.Found(row, at(1)), askedAt);
-        assertThat(login.isReplaced()).isTrue();
+    void aNewRoleReachesAConnectionAndItsLossEndsIt() {
+        Connection open = accepted();
+        change(user(HASH, "devices", "admins"));
+        accepted();
+        assertThat(open.login.roles()).contains(Set.of("devices", "admins"));
+
+        rows.put("ada", user(HASH, "devices"));
+        Connection next = accepted();
+        assertThat(open.revoked).isDone();
+        logins.onChange("ada");
+        accepted();
+        assertThat(next.revoked).as("after late news of that change").isNotDone();
+    }
+
+    @Test
+    void aNewHashOfTheSamePasswordEndsNothing() {
+        Connection open = accepted();
+        change(user(PasswordHash.of(KEY, 2), "devices", "rehashed"));
+        Waiting.until(() -> open.login.roles().orElse(Set.of()).size() != 1, NEVER);
+        assertThat(open.login.roles()).contains(Set.of("devices", "rehashed"));
+    }
+
+    @Test
+    void aConnectionDoesNotOutliveACheckThatTakesTooLong() {
+        logins.close();
+        logins = logins(
+                new PasswordChecks(PasswordsTest.pool(true), PasswordsTest.pool(false)),
+                new Logins.Times(NEVER, Duration.ofMillis(1), NEVER));
+        Connection open = accepted();
+        change(user(PasswordHash.of(KEY, 20_000), "devices"));
+        assertThat(open.revoked.join()).isTrue();
+    }
+
+    @Test
+    void anOutageEndsNothingAndAChangeInItCountsAfterwards() throws Exception {
+        Connection open = accepted();
+        network = CompletableFuture.failedFuture(new IllegalStateException("unreachable"));
+        change(User.NOBODY);
+        assertThat(connect("ada", KEY).login.verdict).failsWithin(NEVER);
+        assertThat(open.revoked).isNotDone();
+        assertThat(logins.rolesInUse("ada", "key")).contains(Set.of("devices"));
+
+        network = CompletableFuture.completedFuture(true);
+        assertThat(open.revoked.join()).isTrue();
+    }
+
+    @Test
+    void aUserThatWasJustDisabledGetsNoNewConnection() throws Exception {
+        network = new CompletableFuture<>();
+        Connection before = connect("ada", KEY);
+        reads.take();
+        rows.remove("ada");
+        Connection after = connect("ada", KEY);
+        network.complete(true);
+
+        assertThat(after.login.verdict.join()).isEqualTo(Verdict.BAD_USER);
+        if (before.login.verdict.join() == Verdict.ACCEPTED) {
+            before.revoked.join();
+        }
+        assertThat(before.login.roles()).isEmpty();
+    }
+
+    @Test
+    void aPasswordIsInUseOnlyUntilItsLastConnectionEnds() {
+        List<Connection> two = List.of(accepted(), accepted());
+        logins.end(two.get(0).login);
+        connect("nobody", KEY).login.verdict.join();
+        assertThat(logins.rolesInUse("ada", "key")).isPresent();
+        assertThat(logins.rolesInUse("ada", "other")).isEmpty();
+        logins.end(two.get(1).login);
+        connect("nobody", KEY).login.verdict.join();
+        assertThat(logins.rolesInUse("ada", "key")).isEmpty();
+    }
+
+    @Test
+    void aNewPatternEndsTheConnectionsThatItLeavesOut() {
+        Connection pump = accepted();
+        change(new User(List.of(HASH), Set.of("devices"), List.of(ClientIdPattern.parse("meter-*"))));
+        pump.revoked.join();
+        assertThat(connect("ada", KEY).login.verdict.join()).isEqualTo(Verdict.BAD_ID);
+    }
+
+    @Test
+    void afterMissedChangesEveryUserIsReadAgain() {
+        List<Connection> fleet = fleet();
+        rows.clear();
+        logins.onMissedChanges();
+        assertThat(fleet).allMatch(device -> device.revoked.join());
+    }
+
+    @Test
+    void aChangeOfWhichNoNewsComesIsFoundAllTheSame() {
+        logins.close();
+        logins = logins(new PasswordChecks(Logins::newThread), new Logins.Times(NEVER, NEVER, Duration.ofMillis(10)));
+        List<Connection> fleet = fleet();
+        rows.clear();
+        assertThat(fleet).allMatch(device -> device.revoked.join());
     }
 
     @Test
     void aUserWithABinaryKeyGetsItsRolesBackWithItsRow() {
         byte[] key = {(byte) 0xFF, (byte) 0xFE, (byte) 0x80};
-        try (Logins logins = logins()) {
-            row = user(Users.hash(key), true);
-            Login held = logins.check("ada", key).join().orElseThrow();
-            row = Optional.empty();
-            assertThat(logins.check("ada", key).join()).isEmpty();
-            row = user(Users.hash(key), true);
-
-            assertThat(logins.check("ada", key).join()).containsSame(held);
-            assertThat(held.roles()).containsExactly("devices");
+        User binary = user(PasswordHash.of(key, 1), "devices");
+        for (User row : List.of(binary, User.NOBODY, binary)) {
+            change(row);
+            assertThat(connect("ada", key).login.verdict.join())
+                    .isEqualTo(row.equals(binary) ? Verdict.ACCEPTED : Verdict.BAD_USER);
         }
+        assertThat(logins.rolesInUse("ada", new String(key, UTF_8))).contains(Set.of("devices"));
     }
 
-    @Test
-    void aUserThatWasJustDisabledGetsNoNewConnection() throws Exception {
-        try (Logins logins = logins()) {
-            Login accepted = logins.checkNow("ada", "key").orElseThrow();
-            row = user(KEY_HASH, false);
-            assertThat(logins.allows(connection, accepted)).isFalse();
-        }
+    private List<Connection> fleet() {
+        IntStream.range(0, 1000).forEach(number -> rows.put("user" + number, user(HASH)));
+        List<Connection> fleet =
+                rows.keySet().stream().map(name -> connect(name, KEY)).toList();
+        assertThat(fleet).allMatch(device -> device.login.verdict.join() == Verdict.ACCEPTED);
+        return fleet;
     }
 
-    @Test
-    @KnownBug(journal = "b10-any-user-takes-any-id", failsWith = "one hash fits both users")
-    void aKeysHashIsSalted() throws Exception {
-        try (Logins logins = logins()) {
-            assertThat(List.of(logins.checkNow("ada", "key"), logins.checkNow("bob", "key")))
-                    .as("one hash fits both users")
-                    .anyMatch(Optional::isEmpty);
-        }
+    private Logins logins(PasswordChecks passwords, Logins.Times times) {
+        return new Logins(this::read, passwords, changed -> {}, times);
     }
 
-    static RemotingConnection connection() {
-        return (RemotingConnection) Proxy.newProxyInstance(
-                LoginsTest.class.getClassLoader(),
-                new Class<?>[] {RemotingConnection.class},
-                (self, method, arguments) -> {
-                    if (method.getName().equals("hashCode")) {
-                        return System.identityHashCode(self);
-                    }
-                    throw new UnsupportedOperationException(method.getName());
-                });
+    private CompletableFuture<List<User>> read(List<String> names) {
+        List<User> found =
+                names.stream().map(name -> rows.getOrDefault(name, User.NOBODY)).toList();
+        reads.add(names);
+        return network.thenApply(isUp -> found);
     }
 
-    private Logins logins() {
-        return new Logins(inUse, name -> CompletableFuture.completedFuture(new Users.Found(row, at(1))));
+    private void change(User row) {
+        rows.put("ada", row);
+        logins.onChange("ada");
     }
 
-    private void learn(Optional<Users.User> user, long position) {
-        inUse.learn(login, new Users.Found(user, at(position)), System.nanoTime());
+    private Connection connect(String user, byte[] password) {
+        CompletableFuture<Boolean> revoked = new CompletableFuture<>();
+        return new Connection(logins.open(user, password, "pump", () -> revoked.complete(true)), revoked);
     }
 
-    private static Version at(long position) {
-        return new Version(1, position);
+    private Connection accepted() {
+        Connection connection = connect("ada", KEY);
+        assertThat(connection.login.verdict.join()).isEqualTo(Verdict.ACCEPTED);
+        return connection;
     }
 
-    private static Optional<Users.User> user(String keyHash, boolean enabled) {
-        return Optional.of(new Users.User(keyHash, enabled, List.of("devices")));
+    private static User user(PasswordHash hash, String... roles) {
+        return new User(List.of(hash), Set.of(roles), List.of());
     }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.activemq.artemis.core.config.Configuration;
 import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
+import org.apache.activemq.artemis.core.management.impl.ManagementRemotingConnection;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.ActiveMQServers;
 import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
@@ -73,7 +74,7 @@ class PluginLifeTest {
         List<TwinlogPlugin> plugins = List.of(plugin("apart"), plugin("apart"));
         try {
             plugins.forEach(plugin -> plugin.registered(broker));
-            RemotingConnection connection = LoginsTest.connection();
+            RemotingConnection connection = new ManagementRemotingConnection();
             plugins.get(1).afterCreateConnection(connection);
             Store own = TwinlogPlugin.storeOf("apart", connection).orElseThrow();
             assertThat(own).isNotSameAs(TwinlogPlugin.storeOf("apart", null).orElseThrow());

@@ -98,7 +98,10 @@ class ThreeBrokersTest {
         db.put(
                 "mqtt_users",
                 with("name", name)
-                        .and("keyHash", Users.hash("key".getBytes(UTF_8)))
+                        .and(
+                                "keyHash",
+                                PasswordHash.of("key".getBytes(UTF_8), PasswordHash.DEFAULT_ROUNDS)
+                                        .text())
                         .and("enabled", enabled)
                         .and("roles", roles));
     }
@@ -327,7 +330,7 @@ class ThreeBrokersTest {
         cluster.start("n1", "n2", "n3");
         cluster.awaitReady();
         db = Twinlog.options(cluster.seatAddresses()).timeout(PATIENCE).connect();
-        db.tables().create(new Users("mqtt").definition());
+        new Users("mqtt", warning -> {}).create(db).join();
         addUser("ada", true, "devices");
 
         for (int broker = 0; broker < BROKERS.size(); broker++) {

@@ -1,0 +1,173 @@
+package io.twinlog.artemis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
+import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each of Artemis's connections a {@link Login} of its own.
+ *
+ * <p>Passing the login module proves little. Artemis may answer from its cache instead. It also logs each user in again every few
+ * seconds, and drops the connections if that fails, so a password that is in use passes with no read. A connection is therefore
+ * checked as soon as Artemis has accepted it, whether or not a session follows, and its sessions wait for that check.
+ */
+final class ConnectionLogins {
+    /** It leaves a client the time to ask for a session, and to hear why it gets none. */
+    private static final Executor AFTER_A_REFUSAL = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+
+    private final Logins logins;
+    private final BlockingLogins blocking;
+    private final SecurityCaches caches;
+    private final Cache<RemotingConnection, Login> ofMqtt =
+            Caffeine.newBuilder().weakKeys().build();
+    /** Each connection keeps its own alive, as a listener. */
+    private final Cache<RemotingConnection, Tracked> ofOtherProtocols =
+            Caffeine.newBuilder().weakKeys().weakValues().build();
+
+    ConnectionLogins(Logins logins, SecurityCaches caches) {
+        this.logins = logins;
+        this.blocking = new BlockingLogins(logins);
+        this.caches = caches;
+    }
+
+    /** An MQTT connection's login is opened and ended by its {@link Turnstile}. */
+    void note(MQTTConnection connection, Login login) {
+        ofMqtt.put(connection, login);
+    }
+
+    void track(RemotingConnection ofAnotherProtocol) {
+        Tracked tracked = new Tracked(ofAnotherProtocol);
+        ofOtherProtocols.put(ofAnotherProtocol, tracked);
+        ofAnotherProtocol.addAuthenticationListener(tracked::onAuthenticated);
+        ofAnotherProtocol.addCloseListener(tracked::onClosed);
+    }
+
+    /** For the login module. Only a connection that has a check of its own may go by a password that is in use. */
+    Optional<Set<String>> roles(String user, String password, @Nullable RemotingConnection connection)
+            throws TimeoutException {
+        Login mqtt = connection == null ? null : ofMqtt.getIfPresent(connection);
+        boolean isChecked = mqtt != null || (connection != null && ofOtherProtocols.getIfPresent(connection) != null);
+        Optional<Set<String>> inUse = isChecked ? logins.rolesInUse(user, password) : Optional.empty();
+        try {
+            return inUse.isPresent() ? inUse : blocking.check(user, password);
+        } catch (TimeoutException outage) {
+            // A will may be due long after its connection has closed.
+            return Optional.of(Optional.ofNullable(mqtt).flatMap(Login::roles).orElseThrow(() -> outage));
+        }
+    }
+
+    void beforeSession(RemotingConnection connection, @Nullable String user) throws ActiveMQSecurityException {
+        Credentials given =
+                accepted(connection).filter(last -> last.user().equals(user)).orElse(null);
+        if (given == null) {
+            Optional.ofNullable(ofOtherProtocols.getIfPresent(connection))
+                    .ifPresent(tracked -> tracked.hasOtherUser = true);
+            return;
+        }
+        Optional<Set<String>> roles = connection instanceof MQTTConnection
+                ? logins.rolesInUse(given.user(), given.password())
+                : Optional.of(awaitCheck(connection, given));
+        if (!roles.equals(given.roles())) {
+            // Artemis can store a subject just after the change that should have removed it.
+            caches.forget(Set.of(given.user()));
+        }
+    }
+
+    private Set<String> awaitCheck(RemotingConnection connection, Credentials given) throws ActiveMQSecurityException {
+        Tracked tracked = ofOtherProtocols.getIfPresent(connection);
+        try {
+            return (tracked == null
+                            ? blocking.check(given.user(), given.password())
+                            : blocking.await(tracked.loginFor(given)))
+                    .orElseThrow(() -> new ActiveMQSecurityException("the user or the password is wrong"));
+        } catch (TimeoutException outage) {
+            throw new ActiveMQSecurityException(outage.getMessage());
+        }
+    }
+
+    /** Those with which the connection last logged in, if it did so as a user of this broker's table. */
+    private Optional<Credentials> accepted(RemotingConnection connection) {
+        return Credentials.in(connection.getSubject()).stream()
+                .filter(given -> given.roles().isPresent() && equals(given.checkedBy()))
+                .findAny();
+    }
+
+    /** A connection of another protocol than MQTT. One of CORE may have sessions of several users. */
+    private final class Tracked {
+        private final RemotingConnection connection;
+        private final Map<List<String>, Login> own = new HashMap<>(2);
+        private boolean closed;
+        /** Set once it has logged in as a user that is not in the table, by another module. */
+        private volatile boolean hasOtherUser;
+
+        Tracked(RemotingConnection connection) {
+            this.connection = connection;
+        }
+
+        void onAuthenticated() {
+            accepted(connection).ifPresentOrElse(this::loginFor, () -> hasOtherUser = true);
+        }
+
+        synchronized Login loginFor(Credentials given) {
+            Login known = own.get(keyOf(given));
+            if (known != null && !hasFailed(known)) {
+                return known;
+            }
+            Login login = logins.open(given.user(), given.password().getBytes(UTF_8), null, this::close);
+            own.put(keyOf(given), login);
+            var unused = login.verdict.whenComplete((verdict, error) -> {
+                if (verdict != Login.Verdict.ACCEPTED) {
+                    AFTER_A_REFUSAL.execute(this::closeUnlessLoggedIn);
+                }
+            });
+            if (closed) {
+                onClosed();
+            }
+            return login;
+        }
+
+        /** A second user that is refused, as in an outage, does not cost the first its connection. */
+        private synchronized void closeUnlessLoggedIn() {
+            boolean hasLogin =
+                    own.values().stream().anyMatch(login -> login.roles().isPresent());
+            if (!closed && !hasLogin && !hasOtherUser) {
+                close();
+            }
+        }
+
+        private void close() {
+            var unused = CompletableFuture.runAsync(() -> connection.fail(
+                    new ActiveMQSecurityException("its user no longer has this password or these roles")));
+        }
+
+        /** A thread that waits for a verdict still gets it. */
+        synchronized void onClosed() {
+            closed = true;
+            for (Login login : own.values()) {
+                var unused = login.verdict.whenComplete((verdict, error) -> logins.end(login));
+            }
+        }
+
+        private static boolean hasFailed(Login login) {
+            return login.verdict.isDone() && login.roles().isEmpty();
+        }
+
+        private static List<String> keyOf(Credentials given) {
+            return List.of(given.user(), given.password());
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package io.twinlog.artemis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Checks passwords on threads of its own, and remembers the outcomes, so that a device which reconnects costs no hash. Slow
+ * hashes have a queue to themselves, in which guesses at one user cannot take the others' places.
+ */
+final class PasswordChecks implements AutoCloseable {
+    static final int MOST_GUESSES_AT_A_SLOW_HASH = 4;
+
+    /** They take about 200 bytes each. */
+    private static final int REMEMBERED = 250_000;
+
+    private final Cache<String, CompletableFuture<Boolean>> outcomes =
+            Caffeine.newBuilder().maximumSize(REMEMBERED).build();
+    private final Map<PasswordHash, Integer> guesses = new HashMap<>();
+    private final ExecutorService quick;
+    private final ExecutorService slow;
+
+    PasswordChecks(ThreadFactory threads) {
+        this(pool(2, 100_000, threads), pool(4, 1000, threads));
+    }
+
+    PasswordChecks(ExecutorService quick, ExecutorService slow) {
+        this.quick = quick;
+        this.slow = slow;
+    }
+
+    private static ExecutorService pool(int coresPerThread, int mostWaiting, ThreadFactory threads) {
+        int count = Math.max(1, Runtime.getRuntime().availableProcessors() / coresPerThread);
+        return new ThreadPoolExecutor(
+                count, count, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(mostWaiting), threads);
+    }
+
+    /** The cheapest of the hashes that matches. It fails at once if too many checks are waiting. */
+    CompletableFuture<Optional<PasswordHash>> find(List<PasswordHash> hashes, byte[] password) {
+        CompletableFuture<Optional<PasswordHash>> found = CompletableFuture.completedFuture(Optional.empty());
+        for (PasswordHash hash : hashes.stream()
+                .sorted(Comparator.comparingInt(PasswordHash::rounds))
+                .toList()) {
+            found = found.thenCompose(earlier -> earlier.isPresent()
+                    ? CompletableFuture.completedFuture(earlier)
+                    : check(hash, password).thenApply(matches -> matches ? Optional.of(hash) : Optional.empty()));
+        }
+        return found;
+    }
+
+    private CompletableFuture<Boolean> check(PasswordHash hash, byte[] password) {
+        if (hash.rounds() == 0) {
+            return CompletableFuture.completedFuture(hash.matches(password));
+        }
+        String pair = PasswordHash.fingerprint((hash.text() + PasswordHash.fingerprint(password)).getBytes(UTF_8));
+        return outcomes.get(pair, unknown -> start(hash, password));
+    }
+
+    private synchronized CompletableFuture<Boolean> start(PasswordHash hash, byte[] password) {
+        if (!hash.isSlow()) {
+            return CompletableFuture.supplyAsync(() -> hash.matches(password), quick);
+        } else if (guesses.getOrDefault(hash, 0) == MOST_GUESSES_AT_A_SLOW_HASH) {
+            throw new RejectedExecutionException("too many passwords of one user are waiting to be checked");
+        }
+        CompletableFuture<Boolean> outcome = CompletableFuture.supplyAsync(() -> hash.matches(password), slow);
+        guesses.merge(hash, 1, Integer::sum);
+        return outcome.whenComplete((matches, error) -> endGuess(hash));
+    }
+
+    private synchronized void endGuess(PasswordHash hash) {
+        guesses.computeIfPresent(hash, (same, count) -> count == 1 ? null : count - 1);
+    }
+
+    @Override
+    public void close() {
+        quick.shutdownNow();
+        slow.shutdownNow();
+    }
+}

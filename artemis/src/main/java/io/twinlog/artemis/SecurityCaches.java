@@ -1,0 +1,30 @@
+package io.twinlog.artemis;
+
+import java.util.Set;
+import java.util.function.Predicate;
+import javax.security.auth.Subject;
+import org.apache.activemq.artemis.api.core.Pair;
+import org.apache.activemq.artemis.core.security.impl.SecurityStoreImpl;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+
+/** What Artemis remembers for its {@code security-invalidation-interval}: each login's outcome, and what each name was allowed. */
+record SecurityCaches(ActiveMQServer server) {
+    /** Otherwise a connection that was closed for a lost role could come back, and subscribe with it for good. */
+    void forget(Set<String> users) {
+        forgetLogins(entry -> Credentials.in(entry.getB()).stream().anyMatch(given -> users.contains(given.user())));
+        if (server.getSecurityStore() instanceof SecurityStoreImpl security) {
+            security.invalidateAuthorizationCache();
+        }
+    }
+
+    /** A denial may be older than the user, or date from an outage. Returns whether there was any. */
+    boolean forgetDenials() {
+        return forgetLogins(entry -> !entry.getA());
+    }
+
+    private boolean forgetLogins(Predicate<Pair<Boolean, Subject>> which) {
+        return server.getSecurityStore() instanceof SecurityStoreImpl security
+                && security.getAuthenticationCache() != null
+                && security.getAuthenticationCache().asMap().values().removeIf(which);
+    }
+}
