@@ -15,13 +15,11 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A committed HTTP write is told "unknown" when its answer has no room](k11-http-answer-without-room.md) | Open |
 | [A late answer's names are not known if no node gives them](s9-late-names-that-no-node-gives.md) | Open |
 | [Below feature level 4, a wall clock that comes back ahead expires disk rows](t1-folders-of-0-4-have-no-time.md) | Open |
-| [A client that left a long backlog on a slow link passes for live, and loses part of it](a-backlog-on-a-slow-link-is-cut-short.md) | Open |
 | [A copy gives a wrong disk row a majority](a-copy-gives-a-wrong-row-a-majority.md) | Open |
 | [After a restore, a new Java client keeps to the seat that was left behind](a-new-client-keeps-to-the-seat-left-behind.md) | Open |
 | [After a planned restart during an outage, a majority waits for every seat](a-restart-in-an-outage-waits-for-every-seat.md) | Open |
 | [A watch that is resumed across a reset misses the drop of its table](a-resumed-watch-misses-a-drop.md) | Open |
 | [A user that is deleted and inserted in one transaction keeps its roles](a-user-replaced-in-one-transaction.md) | Open |
-| [After quick restarts, an embedded node follows only one log](an-embedded-node-misses-one-log.md) | Open |
 | [A node that returns alone names the seats of long ago](old-seats-after-a-kill.md) | Open |
 | [Old verdicts take the disks of a majority that was restored](old-verdicts-take-restored-disks.md) | Open |
 | [A seat that missed a change back on 0.4.0 never rejoins after an era](seats-that-changed-back-on-0-4.md) | Open |
@@ -38,7 +36,6 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [`revoke` reported success while a cut-off node honoured the token](x2-revoke-succeeds-past-a-cut-off-node.md) | Partly fixed |
 | [A stop that was forced by a second signal left a majority of folders trusted](a-second-signal-leaves-folders-trusted.md) | Partly fixed |
 | [A torn row that held a copy of a log passed for damage](a-stored-log-passes-for-damage.md) | Partly fixed |
-| [Backlogs behind CONNECTs filled a broker's memory](backlogs-fill-a-brokers-memory.md) | Partly fixed |
 | [A node that gets SIGTERM while it starts exits with 143](early-sigterm-exits-with-143.md) | Partly fixed |
 | [Epochs were used again after every machine booted from a snapshot](epochs-after-secret-snapshots.md) | Partly fixed |
 | [Folders that a majority left on its old machines pass for current](folders-left-on-the-old-machines.md) | Partly fixed |
@@ -50,6 +47,10 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Connected clients lost messages while Twinlog was down](b1-connected-clients-depend-on-twinlog.md) | Fixed |
 | [Logins blocked the broker's threads](b1-logins-block-the-brokers-threads.md) | Fixed |
 | [A client that sent and left lost its message at its user's limit on sessions](b2-send-and-leave-at-the-session-limit.md) | Fixed |
+| [A client that left a long backlog on a slow link passed for live, and lost part of it](a-backlog-on-a-slow-link-is-cut-short.md) | Fixed |
+| [Backlogs behind CONNECTs filled a broker's memory](backlogs-fill-a-brokers-memory.md) | Fixed |
+| [A message of QoS 2 was delivered twice](a-message-of-qos-2-is-delivered-twice.md) | Fixed |
+| [After quick restarts, a node followed only one log](an-embedded-node-misses-one-log.md) | Fixed |
 | [The message of a client that sent and left was lost](b2-send-and-leave.md) | Fixed |
 | [An ID that Artemis assigned was live twice](b3-assigned-id-is-live-twice.md) | Fixed |
 | [An ID whose row was deleted was live twice](b3-deleted-row-is-live-twice.md) | Fixed |
