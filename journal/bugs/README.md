@@ -338,3 +338,5 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Transactions that waited to begin had no limit](waiting-transactions-have-no-limit.md) | Fixed |
 | [An answer differed from its version by a column that was added meanwhile](s9-a-column-is-added-during-a-call.md) | Fixed |
 | [A mirror's row threw `no_such_column` during a rename](a-mirrors-row-changes-its-names.md) | Fixed |
+| [A proxy repeated a write whose outcome was unknown](a-proxy-repeats-an-unknown-outcome.md) | Fixed |
+| [An authority that had left `ca.pem` stayed trusted](a-removed-authority-stays-trusted.md) | Fixed |
