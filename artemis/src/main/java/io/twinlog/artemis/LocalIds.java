@@ -2,7 +2,9 @@ package io.twinlog.artemis;
 
 import io.twinlog.protocol.Version;
 import io.twinlog.registry.Loss;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +22,29 @@ final class LocalIds {
 
     private final Map<String, Place> latest = new HashMap<>();
 
+    /** The connections that wait for each ID, oldest first, until they or later ones are admitted. */
+    private final Map<String, List<Turnstile>> waiting = new HashMap<>();
+
+    synchronized void arrive(String clientId, Turnstile holder, CompletableFuture<?> ended) {
+        waiting.computeIfAbsent(clientId, first -> new ArrayList<>(1)).add(holder);
+        var unused = ended.thenRun(() -> stopWaiting(clientId, holder, false));
+    }
+
+    /** Whether a connection that came after this waiting one has been admitted. That one may be gone again. */
+    synchronized boolean isOvertaken(String clientId, Turnstile holder) {
+        return !waiting.getOrDefault(clientId, List.of()).contains(holder);
+    }
+
+    private synchronized void stopWaiting(String clientId, Turnstile holder, boolean overtakes) {
+        waiting.computeIfPresent(clientId, (id, line) -> {
+            int place = line.indexOf(holder);
+            if (place >= 0) {
+                line.subList(overtakes ? 0 : place, place + 1).clear();
+            }
+            return line.isEmpty() ? null : line;
+        });
+    }
+
     synchronized Optional<Place> latest(String clientId) {
         return Optional.ofNullable(latest.get(clientId));
     }
@@ -36,6 +61,7 @@ final class LocalIds {
             Version admittedAt,
             CompletableFuture<?> ended,
             CompletableFuture<?> released) {
+        stopWaiting(clientId, holder, !admittedAt.equals(Version.ZERO));
         Place other = latest.get(clientId);
         if (other != null && (other.admittedAt.compareTo(admittedAt) >= 0 || keepsOut(other.holder, holder))) {
             return Optional.empty();

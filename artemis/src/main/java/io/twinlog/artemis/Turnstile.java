@@ -143,6 +143,7 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
             idIsAssigned = first.payload().clientIdentifier().isEmpty();
             sessionLasts = !idIsAssigned && Connects.sessionLasts(first);
             connect = idIsAssigned ? Connects.withNewId(first) : first;
+            ids.arrive(clientId(), this, ended);
             Connects.flaw(first).ifPresentOrElse(this::refuse, () -> then(store.arrive(), this::checkUser));
         } else if (state == State.ADMITTING && !isConnect) {
             held.add(message);
@@ -207,6 +208,10 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
                         || !claimant().mayDisplace(local.holder().claimant()));
         if (closed) {
             then(store.isFree(clientId()), this::deliverWithoutAdmission);
+        } else if (sessionLasts && !held.isEmpty() && ids.isOvertaken(clientId(), this)) {
+            // Its link has died with no close, and the device has repeated these packets on its next one.
+            var unusedClose = context().channel().close();
+            deliverWithoutAdmission(false);
         } else if (owner.isEmpty()) {
             admit(arrival);
         } else if (owner.get().holder().isOpen()) {

@@ -17,11 +17,14 @@ import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.twinlog.client.Twinlog;
+import io.twinlog.launcher.FreePorts;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.Waiting;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -41,25 +44,30 @@ class DepartedClientsTest {
             new MqttFixedHeader(MqttMessageType.PUBREL, false, MqttQoS.AT_LEAST_ONCE, false, 0),
             MqttMessageIdVariableHeader.from(7));
 
+    private static Path folder;
     private static LocalCluster cluster;
     private static Twinlog db;
     private static BrokerProcess broker;
 
     @BeforeAll
-    static void start(@TempDir Path folder) throws IOException {
+    static void start(@TempDir Path given) throws IOException {
+        folder = given;
         cluster = BrokerProcess.startTwinlog(folder.resolve("cluster"), 1);
         db = Twinlog.options(cluster.seatAddresses())
                 .timeout(Duration.ofMinutes(1))
                 .connect();
-        broker = new BrokerProcess(folder, "only", String.join(",", cluster.seatAddresses()))
+        int ports = FreePorts.find(5);
+        broker = BrokerProcess.clustered(folder, "only", String.join(",", cluster.seatAddresses()), ports, ports + 4)
                 .awaitLog("Twinlog admits")
                 .awaitLog("The broker has started");
-        db.put(
-                "mqtt_users",
-                with("name", "ada")
-                        .and("keyHash", KEY_HASH)
-                        .and("enabled", true)
-                        .and("roles", "devices"));
+        for (String user : List.of("ada", "tardy")) {
+            db.put(
+                    "mqtt_users",
+                    with("name", user)
+                            .and("keyHash", KEY_HASH)
+                            .and("enabled", true)
+                            .and("roles", "devices"));
+        }
     }
 
     @AfterAll
@@ -105,9 +113,7 @@ class DepartedClientsTest {
             try (BareClient next = admitted(lasting(id).protocolVersion(version))) {
                 exchange(next, id);
             }
-            assertThat(Waiting.until(
-                            () -> db.get("mqtt_clients", with("id", id)).isEmpty(), Duration.ofMinutes(1)))
-                    .isTrue();
+            awaitRelease(id);
             sendAndLeave(
                     lasting(id)
                             .protocolVersion(version)
@@ -115,6 +121,23 @@ class DepartedClientsTest {
                             .build(),
                     once(id).build(),
                     BareClient.message(id, "end"));
+            assertThat(reader.receive()).isEqualTo("once");
+            assertThat(reader.receive()).isEqualTo("end");
+        }
+    }
+
+    @Test
+    void aCopyOnALinkThatDiedWithNoCloseIsNotDelivered() throws Exception {
+        ConnectBuilder device = lasting("silent").username("tardy");
+        try (BareClient reader = readerOf("silent");
+                BareClient dead = new BareClient(broker.port)) {
+            dead.send(device.build(), once("silent").build(), BareClient.message("silent", "end"));
+            broker.awaitLog("A tardy login has begun");
+            try (BareClient next = admitted(device)) {
+                exchange(next, "silent");
+            }
+            awaitRelease("silent");
+            Files.createFile(folder.resolve("go"));
             assertThat(reader.receive()).isEqualTo("once");
             assertThat(reader.receive()).isEqualTo("end");
         }
@@ -165,6 +188,11 @@ class DepartedClientsTest {
             assertThat(answer.get()).isZero();
             assertThat(device.isLive()).isTrue();
         }
+    }
+
+    private static void awaitRelease(String id) {
+        assertThat(Waiting.until(() -> db.get("mqtt_clients", with("id", id)).isEmpty(), Duration.ofMinutes(1)))
+                .isTrue();
     }
 
     private static void exchange(BareClient device, String topic) throws IOException {
