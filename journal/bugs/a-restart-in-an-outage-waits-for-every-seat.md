@@ -1,12 +1,12 @@
 # After a planned restart during an outage, a majority waits for every seat
 
-**Open. The wait cannot end without losing commits elsewhere, so it stays.**
+**By design. The wait cannot end without losing commits elsewhere, so it is [the rule for every restart](../restarted-disks.md), unless the nodes have `--trust-disks`.**
 
 **Found by** an independent test of planned stops, on real processes at b256ce1f. Release 0.4.0 commits.
 
 **How it shows.** n2 and n3 are killed. n1 is restarted by SIGTERM, and n2 returns. Nothing commits until n3 returns too, or is declared lost.
 
-**Cause.** n1 is the last of its majority to stop, so it [parks its count](folders-left-on-the-old-machines.md).
+**Cause.** No majority has stayed up to vouch for the two disks.
 
 **Why it stays.** Take a second run, in which both folders are copied after n1 has stopped, and commit on new machines. n1 and n2 are then started on the old ones.
 Nothing ran on those machines in between, so the two have the same disks, counts and messages in both runs. If they commit in the first, they lose a commit in the second.
@@ -17,6 +17,4 @@ Nothing ran on those machines in between, so the two have the same disks, counts
 | Let n2 confirm n1, as [after a second signal](a-second-signal-leaves-folders-trusted.md) | n2 has restarted, so its own folder may be one that was left |
 | A parked count vouches for a short time, and the folder waits that long on a new machine | Not built. It helps only a quick restart, needs a flush at a stop whose disk may hang, and makes commits depend on a clock |
 
-**What changed.** The status blamed a reboot. It now names the stop too, as the manual does.
-
-**Tests.** In `OldMachinesTest`, `aPlannedRestartDuringAnOutageLeavesAMajorityEnough` plays the first run, and is expected to fail. `foldersThatWereLeftWaitIfTheLastOfTheirNodesHadAPlannedStop` plays the second.
+**Tests.** In `OldMachinesTest`, `aPlannedRestartDuringAnOutageLeavesAMajorityEnough` plays the first run with `--trust-disks`. `foldersThatWereLeftWaitIfTheLastOfTheirNodesHadAPlannedStop` plays the second without.

@@ -10,15 +10,11 @@
 - A node that was not yet up again went at once, and took silent seats for running.
 - A doubt that ended between the parking and the exit vouched for the disk again.
 
-**Fix.** A node parks unless it has been shown to be spare, and stays parked until its process ends. The last node of any majority to stop cannot be shown that.
+**The fix of 0.5.0, which was not enough.** A node parked unless it had been shown to be spare. So that a forced restart beside a dead seat did not wait, the nodes that had outlived it could end its doubt.
+But if the moved folders had gone on by declaring those nodes lost, they knew nothing of that, and confirmed the folder that was left.
 
-That alone would make a forced restart beside a dead seat wait for that seat. So the count also says whether the rest of a majority ran on. If those nodes are still up in the same epoch, and take the new boot for the next one, the doubt ends.
-On another machine the disk would have been in doubt, and would have needed an answer from one of them.
+**Fix.** Since 0.6.0 [a restarted process never vouches for its disk](../restarted-disks.md), however it was stopped. Parking and its shortcut are gone.
 
-**Tests.** In `OldMachinesTest`: `foldersThatWereLeftAfterASecondSignalWaitToo`, `aNodeThatStopsBeforeItIsUpAgainCountsOnNoSilentSeat` and `aDoubtThatEndsWhileTheNodeStopsLeavesItsFolderUntrusted`.
-`aNodeThatWasForcedToStopGoesOnWithThoseThatOutlivedIt` and `aNodeThatOutlivedAForcedStopExposesTheFolderThatWasLeft` check the two sides of the shortcut.
+**Tests.** In `OldMachinesTest`: `foldersThatWereLeftAfterASecondSignalWaitToo`, `aDoubtThatEndsWhileTheNodeStopsLeavesItsFolderUntrusted` and `aNodeThatWasDeclaredLostDoesNotConfirmTheFolderThatWasLeft`.
 
-**Cost.** After a forced stop the node counts as rebooted if one of those that outlived it has restarted too, or if it is itself started twice before it hears them.
-
-**Limit.** The shortcut trusts `seats lost`. If the moved folders went on by declaring the running nodes lost, those nodes know nothing of it, and still confirm the folder that was left.
-The pair has the state of a forced restart beside a dead seat, so only giving up the shortcut would end this. `aNodeThatWasDeclaredLostDoesNotConfirmTheFolderThatWasLeft` is expected to fail.
+**Cost.** A forced restart in a bare majority waits for the other seats, unless the nodes have `--trust-disks`.

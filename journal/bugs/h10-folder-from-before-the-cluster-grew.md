@@ -1,6 +1,6 @@
 # A machine from before the cluster grew serves alone
 
-**Partly fixed. No fix is possible for the rest, while a cluster of one seat restarts by itself.**
+**Fixed as far as any system can. The rest is [an assumption](../restarted-disks.md#what-no-system-can-fix).**
 
 **Found by** an independent test of consensus. The manual lists it as a limit.
 
@@ -14,4 +14,4 @@ The same holds if all the seats of a larger cluster go back together.
 **What is fixed.** If its settings list the new seats, the node [waits for them](h7-folder-of-a-smaller-cluster.md), also [among other old copies](restored-founders-ignore-listed-seats.md). Once it hears any of them, it [gives way](h10-two-histories-meet.md), and the others keep their votes and their commits.
 If the two logs are too far apart to be compared, a founder that votes alone still gives way to a fellow voter that it has never seen.
 
-**Tests.** `VouchingTest.aFounderThatServedAloneGivesWayToTheClusterThatGrew`, and `ForksTest`. `aFounderFromBeforeTheGrowthDoesNotServeAlone` is expected to fail.
+**Tests.** `VouchingTest.aFounderThatServedAloneGivesWayToTheClusterThatGrew`, and `ForksTest`.
