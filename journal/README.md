@@ -10,6 +10,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [Evidence of a death](deaths.md)
 - [When to reset the memory tables](resets.md)
 - [Exposing an old disk](old-disks.md)
+- [Two policies for a restarted disk](restarted-disks.md)
 - [Telling a bad block from a disk that is only away](bad-blocks.md)
 - [Checkpoints of the disk tables](checkpoints.md)
 - [The feature level](feature-level.md)

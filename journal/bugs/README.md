@@ -10,14 +10,12 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [The default memory holds 1,175 MiB of tables, and not 1,250](f4-less-room-for-tables.md) | Open |
 | [In a storm of transactions, refusals come after their deadlines](f7-a-storm-of-transactions-ends-late.md) | Open |
 | [Under overload, followers fall behind and many calls are refused](f7-overload-pushes-followers-out.md) | Open |
-| [A machine that is rolled back with its memory loses commits](h10-machine-rolled-back-with-its-memory.md) | Open |
 | [With a thousand clients in one process, calls end late](j8-a-thousand-clients-end-calls-late.md) | Open |
 | [A committed HTTP write is told "unknown" when its answer has no room](k11-http-answer-without-room.md) | Open |
 | [A late answer's names are not known if no node gives them](s9-late-names-that-no-node-gives.md) | Open |
 | [Below feature level 4, a wall clock that comes back ahead expires disk rows](t1-folders-of-0-4-have-no-time.md) | Open |
 | [A copy gives a wrong disk row a majority](a-copy-gives-a-wrong-row-a-majority.md) | Open |
 | [After a restore, a new Java client keeps to the seat that was left behind](a-new-client-keeps-to-the-seat-left-behind.md) | Open |
-| [After a planned restart during an outage, a majority waits for every seat](a-restart-in-an-outage-waits-for-every-seat.md) | Open |
 | [A watch that is resumed across a reset misses the drop of its table](a-resumed-watch-misses-a-drop.md) | Open |
 | [A user that is deleted and inserted in one transaction keeps its roles](a-user-replaced-in-one-transaction.md) | Open |
 | [A node that returns alone names the seats of long ago](old-seats-after-a-kill.md) | Open |
@@ -28,18 +26,14 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [One slow clock made versions fall after a restore](h3-one-slow-clock-after-a-restore.md) | Partly fixed |
 | [Two histories shared their terms and revisions](h4-two-histories-share-their-counters.md) | Fixed |
 | [After a power cut, a bad bit passed for a torn tail](h8-bad-bit-passes-for-a-torn-tail.md) | Fixed |
-| [A machine from before the cluster grew serves alone](h10-folder-from-before-the-cluster-grew.md) | Partly fixed |
 | [Many transactions of 300 reads collapsed](n18-transactions-of-300-reads-collapse.md) | Partly fixed |
 | [One locked row held up the expiry of its table, or the sweep of its lease](t3-one-locked-row-stops-expiry.md) | Partly fixed |
 | [Disk rows expired more slowly than they were written](t4-disk-rows-expire-too-slowly.md) | Partly fixed |
 | [A keyed request's kept error quoted dropped values](x1-a-kept-error-quotes-dropped-values.md) | Fixed |
 | [`revoke` reported success while a cut-off node honoured the token](x2-revoke-succeeds-past-a-cut-off-node.md) | Partly fixed |
-| [A stop that was forced by a second signal left a majority of folders trusted](a-second-signal-leaves-folders-trusted.md) | Partly fixed |
 | [A torn row that held a copy of a log passed for damage](a-stored-log-passes-for-damage.md) | Partly fixed |
 | [A node that gets SIGTERM while it starts exits with 143](early-sigterm-exits-with-143.md) | Partly fixed |
-| [Epochs were used again after every machine booted from a snapshot](epochs-after-secret-snapshots.md) | Partly fixed |
-| [Folders that a majority left on its old machines pass for current](folders-left-on-the-old-machines.md) | Partly fixed |
-| [Restored founders did not wait for a listed seat whose name they had once seen](restored-founders-pass-over-known-names.md) | Partly fixed |
+| [Epochs were used again after every machine booted from a snapshot](epochs-after-secret-snapshots.md) | An assumption |
 | [A move of a seat was done and not recorded](seat-move-is-not-recorded.md) | Partly fixed |
 | [Two histories from one snapshot gave their tables the same ids](two-histories-share-table-ids.md) | Partly fixed |
 | [At feature level 3, a node that missed its verdict served its wrong row](verdicts-are-missed-at-level-3.md) | Fixed |
@@ -340,3 +334,9 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A mirror's row threw `no_such_column` during a rename](a-mirrors-row-changes-its-names.md) | Fixed |
 | [A proxy repeated a write whose outcome was unknown](a-proxy-repeats-an-unknown-outcome.md) | Fixed |
 | [An authority that had left `ca.pem` stayed trusted](a-removed-authority-stays-trusted.md) | Fixed |
+| [A machine that is rolled back with its memory loses commits](h10-machine-rolled-back-with-its-memory.md) | Fixed |
+| [After a planned restart during an outage, a majority waits for every seat](a-restart-in-an-outage-waits-for-every-seat.md) | By design |
+| [A machine from before the cluster grew serves alone](h10-folder-from-before-the-cluster-grew.md) | An assumption |
+| [A stop that was forced by a second signal left a majority of folders trusted](a-second-signal-leaves-folders-trusted.md) | Fixed |
+| [Folders that a majority left on its old machines pass for current](folders-left-on-the-old-machines.md) | Fixed |
+| [Restored founders did not wait for a listed seat whose name they had once seen](restored-founders-pass-over-known-names.md) | Fixed |

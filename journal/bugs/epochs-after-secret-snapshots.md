@@ -1,6 +1,6 @@
 # Epochs were used again after every machine booted from a snapshot
 
-**Partly fixed, for three seats or more. Clients must still be restarted after such a boot.**
+**Fixed as far as any system can. The rest is [an assumption](../restarted-disks.md#what-no-system-can-fix).**
 
 **Found by** independent tests of consensus and of repairs.
 
@@ -14,7 +14,7 @@
 - The first lock manager of an epoch that has skipped numbers raises the schema's revision to it, and [skips table ids](two-histories-share-table-ids.md). It uses an ordinary commit, so this needs no feature level.
 - A replica exits if it is told of a higher epoch whose roster has no higher revision.
 
-**Tests.** `SecretSnapshotsTest`. `noEpochIsUsedAgainByOneSeat`, `theEpochRisesPastAnEraThatTheSnapshotsMissed` and `theEpochRisesPastOneThatLastedUnderASecond` are expected to fail.
+**Tests.** `SecretSnapshotsTest`.
 
 **A second independent test** found two more ways, which are fixed. A node that restarted while it waited for the others no longer counted as rebooted. And an epoch's start came from the leader's clock alone, where it now comes from the middle one.
 
@@ -31,4 +31,4 @@ The wrong column alone could be ended without any order, if each program named i
 
 **Limits.** The lost history can still be ahead if it began an era, which counts in milliseconds, if its epochs lasted under a second on average, or if both histories skip the most that is allowed, which is three years.
 No skip outranks every era and also stays below the next one. The clocks must not go back. The revision must be below the new epoch in both histories, which fails only if the schema changed more often than the epoch counts seconds.
-Revoked tokens come back. The seats have the state of a cluster that only lost power, whose tokens must work. `RevokedTokensTest.snapshotsThatBootInSecretReviveNoToken` is expected to fail.
+Revoked tokens come back. The seats have the state of a cluster that only lost power, whose tokens must work.
