@@ -29,10 +29,15 @@ groups:
         annotations:
           summary: The memory tables were emptied. `twinlog status` gives the time and the cause.
       - alert: TwinlogDivergence
-        expr: increase(twinlog_divergences_total[1h]) > 0 or twinlog_divergence_disputed == 1
+        expr: increase(twinlog_divergences_total[1h]) > 0 or twinlog_divergence_disputed == 1 or twinlog_tables_withheld == 1
         labels: {severity: page}
         annotations:
           summary: The tables of {{ $labels.instance }} differed from the others'. Run `twinlog verify`, and test that machine.
+      - alert: TwinlogTableWaits
+        expr: twinlog_tables_withheld == 1 and twinlog_divergence_disputed == 1
+        labels: {severity: page}
+        annotations:
+          summary: The seats differ in a table, and no majority says which is right. Bring back any absent seat, or run `twinlog verify --trust SEAT`.
       - alert: TwinlogSeatDown
         expr: twinlog_seat_up == 0 and on (instance) twinlog_lock_manager == 1
         for: 5m

@@ -1,10 +1,12 @@
-# Old verdicts take the disks of a majority that was restored (open)
+# Old verdicts took the disks of a majority that was restored
 
 - **Found by** an independent test of the core.
 - **How it showed.** Two of three seats had each been rebuilt by `verify`, at different times. Both then went back to good snapshots from before, with `--disk-restored`. Both gave up their disks, and nothing committed. The status named no command.
-- **Cause.** The intact seat remembers the verdicts on their former disk ids for good, and `DiskSide.review` obeys a verdict before it looks at a restore.
-- **Way out.** Start both once more with `--disk-restored`, while the intact seat runs. The emptied disks then [take their seats' votes](h3-restored-disks-that-were-rebuilt.md), and the cluster goes on from the intact one.
-- **Fix.** None. Two were designed, and neither was built, since each puts a worse fault in the place of a wait.
-  - Passing over a verdict on a disk that has since been replaced would serve the wrong row again if the snapshot holds it. Nothing shows when the row went wrong.
-  - Carrying the flag over to the emptied disk would let a majority of empty disks go on by themselves. If the verdicts took every disk, or the intact seat were then declared lost, the cluster would start with no tables.
-- **Tests.** In `DivergenceTest`, `aSecondStartAsRestoredGoesOnFromTheDiskThatNoVerdictTook` shows the way out. `oldVerdictsLeaveTheDisksOfARestoredMajority` is expected to fail.
+- **Cause.** The intact seat remembers the verdicts on their former disk ids for good, and `DiskSide.review` obeyed a verdict before it looked at a restore.
+- **Fix.** If the seat has voted with another disk since the verdict, the disk is barred as an old copy, and not given up. If it then goes on at the operator's word, it first marks its tables as suspect (`Provenance`).
+  The node [withholds](../disputes.md) all disk tables, and asks for a full comparison. That either clears them, or finds the wrong row again. It needs feature level 5.
+- **Options that lost.**
+  - Only passing over the verdict would serve the wrong row again if the snapshot holds it. Nothing shows when the row went wrong.
+  - Carrying the flag over to the emptied disk would let a majority of empty disks go on by themselves, with no tables.
+- **Cost.** One full comparison after such a restore, during which those seats serve no disk table.
+- **Tests.** `DivergenceTest.oldVerdictsLeaveTheDisksOfARestoredMajority` and `DisputeTest.aRestoredDiskThatHoldsTheWrongRowAgainNeverServesIt`.

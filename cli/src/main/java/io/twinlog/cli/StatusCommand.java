@@ -68,7 +68,9 @@ final class StatusCommand extends ClientCommand {
                     "DIVERGED",
                     "rebuilds: " + integrity.divergences() + ", the last because " + integrity.lastDivergence());
         }
-        if (integrity.disputed()) {
+        if (!integrity.waitingFor().isEmpty()) {
+            text.add("IN DOUBT", integrity.waitingFor());
+        } else if (integrity.disputed()) {
             text.add("DISPUTED", "this node differs from another, and no majority settles it; run 'twinlog verify'");
         }
         if (!status.outgoingSeats().isEmpty()) {

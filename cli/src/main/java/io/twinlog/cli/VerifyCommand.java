@@ -5,15 +5,25 @@ import io.twinlog.core.integrity.VerifyReport;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         description = "Compare every row and index entry on all nodes, while the cluster works. The exit code is 3 if"
                 + " they differ, and 4 if a seat could not be compared.")
 final class VerifyCommand extends ClientCommand {
+    @Option(
+            names = "--trust",
+            paramLabel = "SEAT",
+            description =
+                    "End a tie: take this seat's rows for right in the tables that wait, and rebuild the nodes that differ from it.")
+    private @Nullable String trusted;
+
     @Override
     int run(Twinlog db) {
-        VerifyReport report = new Operator(db).verify().join();
+        Operator operator = new Operator(db);
+        VerifyReport report = (trusted == null ? operator.verify() : operator.verifyTrusting(trusted)).join();
         report(Records.json(report), tables(report) + "\n\n" + nodes(report));
         return switch (report.outcome()) {
             case SAME -> ExitCodes.OK;

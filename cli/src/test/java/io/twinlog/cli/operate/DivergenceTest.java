@@ -4,6 +4,7 @@ import static io.twinlog.cli.operate.Fixtures.PATIENCE;
 import static io.twinlog.cli.operate.Fixtures.createTables;
 import static io.twinlog.cli.operate.Fixtures.row;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -18,6 +19,7 @@ import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -77,6 +79,52 @@ class DivergenceTest {
         }
     }
 
+    @Test
+    void aWrongSeatAndItsCopyTieWithTheRightOneUntilTheOperatorNamesIt() throws Exception {
+        List<NodeSpec> nodes = NodeSpec.onLoopback(3).stream()
+                .map(node -> node.withFlags(List.of("--disk-log=1m")))
+                .toList();
+        try (LocalCluster cluster = LocalCluster.up(folder, nodes);
+                Twinlog db = Fixtures.connect(cluster)) {
+            createTables(db);
+            db.put("users", row("ada"));
+            // An empty disk copies the tables only if the log no longer reaches back.
+            for (int i = 0; i < 64; i++) {
+                db.put("users", Columns.with("k", "filler").and("v", "x".repeat(500_000 + i)));
+            }
+            cluster.stop(VICTIM);
+            addStrayRow(cluster, db.tables().schema().table("users").id());
+            cluster.start(VICTIM);
+            cluster.awaitReady();
+            String right = cluster.awaitLockManager();
+            String replaced = right.equals("n1") ? "n2" : "n1";
+            cluster.stop(replaced);
+            cluster.wipe(replaced);
+            cluster.start(replaced);
+            cluster.awaitReady();
+            String backup = "--connect " + cluster.node(VICTIM).seat() + " --to " + folder.resolve("backup");
+
+            assertThat(verify(cluster, 3).findValuesAsText("detail")).allMatch(detail -> detail.contains("--trust"));
+            assertThatThrownBy(() -> Fixtures.keys(db.withTimeout(Duration.ofSeconds(3)), "users"))
+                    .hasMessageContaining("verify --trust");
+            assertThatThrownBy(() -> Fixtures.run(new BackupCommand(), backup)).hasMessageContaining("in doubt");
+            assertThat(integrity(cluster).path("waitingFor").asText()).contains("table users waits");
+            db.put("clients", row("device"));
+
+            verify(cluster, 3, "--trust", replaced.equals("n1") ? "n2" : "n1");
+            assertThat(Fixtures.keys(db, "users")).containsExactly("ada", "filler");
+            assertThat(Waiting.until(
+                            () -> integrity(cluster)
+                                    .path("waitingFor")
+                                    .asText("no answer")
+                                    .isEmpty(),
+                            PATIENCE))
+                    .isTrue();
+            verify(cluster, 0);
+            Fixtures.run(new BackupCommand(), backup);
+        }
+    }
+
     private static void awaitRebuild(LocalCluster cluster, int divergences, String tables) {
         assertThat(Waiting.until(() -> integrity(cluster).path("divergences").asInt() == divergences, PATIENCE))
                 .as("the node reports its divergence")
@@ -105,9 +153,11 @@ class DivergenceTest {
         }
     }
 
-    private static JsonNode verify(LocalCluster cluster, int exitCode) throws IOException, InterruptedException {
-        List<String> arguments =
-                List.of("verify", "--json", "--connect", cluster.node("n1").seat());
+    private static JsonNode verify(LocalCluster cluster, int exitCode, String... options)
+            throws IOException, InterruptedException {
+        List<String> arguments = new ArrayList<>(
+                List.of("verify", "--json", "--connect", cluster.node("n1").seat()));
+        arguments.addAll(List.of(options));
         Process command = Jvm.process(List.of(), List.of(), Main.class.getName(), arguments)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();

@@ -32,6 +32,11 @@ public interface DiskMachine {
     /** Gives the changes to a state that is not loaded, and is about to start a new cluster as its old one's only survivor. */
     default void survive(List<StoredRow> state, long applied, WriteBatch effects) {}
 
+    /** False while other seats are known to have the right rows, and this one is not. */
+    default boolean mayBeCopied() {
+        return true;
+    }
+
     /** Reads of the table store now see the effects of every entry up to this one. */
     void written(long index);
 }

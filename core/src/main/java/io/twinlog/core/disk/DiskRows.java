@@ -111,6 +111,15 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         return recent.bytes() > recent.maxBytes() / 2;
     }
 
+    /** For when rows may have come from a disk that is wrong. */
+    public void forgetCached(Gate.Shut shut) {
+        cache.clear();
+        absentKeys.clear();
+        toCache.clear();
+        toCacheBytes = 0;
+        cacheByNanos = Long.MAX_VALUE;
+    }
+
     @Override
     public void restartAt(Gate.Shut shut, long diskIndex) {
         cache.clear();

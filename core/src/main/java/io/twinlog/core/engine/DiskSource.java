@@ -9,6 +9,7 @@ import io.twinlog.core.disk.Wanted;
 import io.twinlog.core.port.Clock;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.state.DiskState;
+import io.twinlog.core.state.Quarantine;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Limits;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Where a node's disk rows come from: its table store, helped on the lock manager by the followers'; or on a read
@@ -27,11 +29,24 @@ final class DiskSource implements DiskReader {
     private final FollowerReads followers;
     private final StoreReader store;
     private final PeerCalls calls;
+    private final Supplier<Quarantine> quarantine;
 
-    DiskSource(Logs logs, Clock clock, Store tables, DiskState disk, DiskRows rows, PeerCalls calls) {
+    DiskSource(
+            Logs logs,
+            Clock clock,
+            Store tables,
+            DiskState disk,
+            DiskRows rows,
+            PeerCalls calls,
+            Supplier<Quarantine> quarantine) {
+        this.quarantine = quarantine;
         this.logs = logs;
         this.clock = clock;
-        this.followers = new FollowerReads(logs, clock, calls, rows::isUsable);
+        this.followers = new FollowerReads(
+                logs,
+                clock,
+                calls,
+                found -> rows.isUsable(found) && !quarantine.get().distrustsOtherDisks());
         this.store = new StoreReader(tables, disk, clock, followers);
         this.calls = calls;
     }
@@ -64,11 +79,12 @@ final class DiskSource implements DiskReader {
         fetch(wanted, () -> clock.nowNanos() > deadline, found -> reply.accept(encode(found, maxBytes)));
     }
 
-    private static byte[] encode(List<Found> found, long maxBytes) {
+    private byte[] encode(List<Found> found, long maxBytes) {
         List<Found> sent = new ArrayList<>();
         long room = maxBytes;
         for (Found one : found) {
-            if (one.bytes() <= room) {
+            if (one.bytes() <= room
+                    && !quarantine.get().withholdsDiskRow(one.wanted().from())) {
                 room -= one.bytes();
                 sent.add(one);
             }

@@ -20,6 +20,7 @@ import io.twinlog.core.port.Clock;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.port.Threads;
 import io.twinlog.core.state.DiskState;
+import io.twinlog.core.state.Disputes;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.watches.Watches;
 import io.twinlog.core.worker.Desk;
@@ -79,7 +80,14 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         calls = new PeerCalls(logs, clock, ports.random().nextLong(), this::answerPeer);
         barrier = new ReadBarrier(logs, calls);
         watches = new Watches(logs, settings.historyBytes(), this::whenCurrent, this::memory);
-        diskSource = new DiskSource(logs, clock, ports.tableStore(), disk, diskRows, calls);
+        diskSource = new DiskSource(
+                logs,
+                clock,
+                ports.tableStore(),
+                disk,
+                diskRows,
+                calls,
+                () -> memory().tables().quarantine());
         fetcher = new Fetcher(clock, diskSource, diskRows);
         cacheCopier = new CacheCopier(logs, clock, calls, diskRows, fetcher);
         Counters counters = new Counters();
@@ -344,6 +352,15 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
     /** See {@link LockManager#mark}. Returns false if this node is not the lock manager. */
     public boolean mark(Supplier<byte[]> mark, Runnable committed) {
         return ifLeading(manager -> manager.mark(mark, committed));
+    }
+
+    /** Puts the disputes in the memory log. Returns false if this node is not the lock manager. */
+    public boolean note(Disputes disputes) {
+        return ifLeading(manager -> manager.note(disputes));
+    }
+
+    public void forgetCachedDiskRows() {
+        diskRows.forgetCached(gate.shut());
     }
 
     /** Whether the tables are fit to be read. */

@@ -46,6 +46,11 @@ final class Checksums {
         return other.storage() == Storage.DISK ? disk.at(other.place()) : atMarks.get(other.place());
     }
 
+    @Nullable
+    Reading latestAtMark() {
+        return atMarks.isEmpty() ? null : atMarks.lastEntry().getValue();
+    }
+
     void forgetMemory() {
         atMarks.clear();
     }

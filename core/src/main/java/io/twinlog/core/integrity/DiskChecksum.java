@@ -3,6 +3,7 @@ package io.twinlog.core.integrity;
 import io.twinlog.core.cluster.DiskMachine;
 import io.twinlog.core.port.StoreKeys;
 import io.twinlog.core.port.WriteBatch;
+import io.twinlog.core.state.Disputes;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Storage;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stands between the disk log and the engine's state, and chains a hash over every change to the rows of the table store.
  * The chain is stored with the rows. It begins at the disk log's first mark, so nodes that were upgraded at different times
- * agree on it.
+ * agree on it. It also keeps the {@link Disputes}.
  */
 public final class DiskChecksum implements DiskMachine {
     /** Where the chain is in the table store. */
@@ -26,6 +27,9 @@ public final class DiskChecksum implements DiskMachine {
 
     /** The first byte of a mark. The engine's own commands begin with a small number. */
     private static final byte MARK = (byte) 0xFF;
+
+    /** The first byte of a command that replaces the disputes. It belongs to feature level 5. */
+    private static final byte DISPUTES = (byte) 0xFE;
 
     private static final int REMEMBERED_CHANGES = 4096;
     private static final long ODD = 0x9E3779B97F4A7C15L;
@@ -36,6 +40,12 @@ public final class DiskChecksum implements DiskMachine {
         void onDiskMark(long verification);
 
         void onDiskUnloaded();
+
+        void onDiskLoaded();
+
+        void onDisputesChanged();
+
+        boolean mayDiskBeCopied();
     }
 
     private final DiskMachine engine;
@@ -45,6 +55,7 @@ public final class DiskChecksum implements DiskMachine {
 
     private @Nullable Listener listener;
     private long applied;
+    private Disputes disputes = Disputes.NONE;
 
     public DiskChecksum(DiskMachine engine) {
         this.engine = engine;
@@ -53,6 +64,29 @@ public final class DiskChecksum implements DiskMachine {
     /** @param verification zero for a mark that only begins the chain */
     static byte[] mark(long verification) {
         return new ByteSink().writeByte(MARK).writeLong(verification).toByteArray();
+    }
+
+    static byte[] command(Disputes next) {
+        return next.write(new ByteSink().writeByte(DISPUTES)).toByteArray();
+    }
+
+    Disputes disputes() {
+        return disputes;
+    }
+
+    @Override
+    public boolean mayBeCopied() {
+        return listener == null || listener.mayDiskBeCopied();
+    }
+
+    private void replaceDisputes(Disputes next, WriteBatch effects) {
+        if (!next.equals(disputes)) {
+            disputes = next;
+            effects.put(Disputes.KEY, next.write(new ByteSink()).toByteArray());
+            if (listener != null) {
+                listener.onDisputesChanged();
+            }
+        }
     }
 
     void listen(Listener newListener) {
@@ -89,16 +123,22 @@ public final class DiskChecksum implements DiskMachine {
     public void load(List<StoredRow> state) {
         history.clear();
         applied = 0;
+        disputes = Disputes.NONE;
         List<StoredRow> others = new ArrayList<>();
         for (StoredRow row : state) {
             if (Arrays.equals(row.key(), KEY)) {
                 ByteSource in = new ByteSource(row.value());
                 history.put(in.readVarLong(), in.readLong());
+            } else if (Arrays.equals(row.key(), Disputes.KEY)) {
+                disputes = Disputes.read(new ByteSource(row.value()));
             } else {
                 others.add(row);
             }
         }
         engine.load(others);
+        if (listener != null) {
+            listener.onDiskLoaded();
+        }
     }
 
     @Override
@@ -111,6 +151,8 @@ public final class DiskChecksum implements DiskMachine {
         int before = effects.changes().size();
         if (command[0] == MARK) {
             applyMark(index, new ByteSource(command, 1, command.length - 1).readLong(), effects);
+        } else if (command[0] == DISPUTES) {
+            replaceDisputes(Disputes.read(new ByteSource(command, 1, command.length - 1)), effects);
         } else {
             engine.apply(index, command, effects);
         }
@@ -121,6 +163,7 @@ public final class DiskChecksum implements DiskMachine {
     public void reset(long index, long epoch, WriteBatch effects) {
         int before = effects.changes().size();
         engine.reset(index, epoch, effects);
+        replaceDisputes(disputes.onDisk(), effects);
         extend(index, effects, before);
     }
 

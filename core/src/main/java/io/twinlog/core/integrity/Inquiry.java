@@ -6,9 +6,12 @@ import io.twinlog.core.port.Lane;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Asks every seat for its checksum at one place, after two nodes have disagreed there. A majority of the seats decides. */
+/** Asks every seat for its checksum at one place, after two nodes have disagreed there. It takes a majority of both the seats and the witnesses to decide. */
 final class Inquiry {
     static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -25,7 +28,7 @@ final class Inquiry {
     private final long giveUpAt;
 
     /** The answers so far, by the address of the node that gave each. */
-    private final Map<String, Long> answers = new HashMap<>();
+    private final Map<String, Note.Answer> answers = new HashMap<>();
 
     private long askAt;
 
@@ -36,31 +39,35 @@ final class Inquiry {
         this.giveUpAt = now + PATIENCE_NANOS;
     }
 
-    void hear(String address, Reading theirs) {
-        if (theirs.isAtSamePlaceAs(own)) {
-            answers.put(address, theirs.sum());
+    void hear(String address, Note.Answer answer) {
+        if (answer.reading().isAtSamePlaceAs(own)) {
+            answers.put(address, answer);
         }
     }
 
-    Outcome poll(long now) {
+    Outcome poll(long now, @Nullable String ownOrigin) {
         List<Seat> seats = logs.seats();
         boolean asking = now >= askAt;
         if (asking) {
             askAt = now + REPEAT_NANOS;
         }
-        Map<Long, Integer> votes = new HashMap<>();
+        Vote<Long> vote = new Vote<>(seats.size());
+        Optional<Long> any = Optional.empty();
         for (Seat seat : seats) {
-            Long sum = seat.name().equals(logs.name()) ? Long.valueOf(own.sum()) : answers.get(seat.address());
-            if (sum != null) {
-                votes.merge(sum, 1, Integer::sum);
+            Note.Answer answer =
+                    seat.name().equals(logs.name()) ? new Note.Answer(own, ownOrigin) : answers.get(seat.address());
+            if (answer != null) {
+                any = Optional.of(answer.reading().sum());
+                vote.add(answer.reading().sum(), Objects.requireNonNullElse(answer.origin(), seat.name()));
             } else if (asking) {
                 logs.send(seat.address(), Lane.CONTROL, new Note.Question(own).encode());
             }
         }
-        return votes.entrySet().stream()
-                .filter(vote -> vote.getValue() > seats.size() / 2)
-                .findFirst()
-                .map(majority -> majority.getKey() == own.sum() ? Outcome.THIS_NODE_AGREES : Outcome.THIS_NODE_DIFFERS)
-                .orElse(now < giveUpAt ? Outcome.OPEN : Outcome.NO_MAJORITY);
+        boolean over = vote.isComplete() || now >= giveUpAt;
+        // If no seat has disagreed by the end, only a replica did.
+        return (over && !vote.isSplit() ? any : vote.winner())
+                .filter(sum -> vote.seatsFor(sum) > seats.size() / 2)
+                .map(sum -> sum == own.sum() ? Outcome.THIS_NODE_AGREES : Outcome.THIS_NODE_DIFFERS)
+                .orElse(over ? Outcome.NO_MAJORITY : Outcome.OPEN);
     }
 }

@@ -1,21 +1,25 @@
 package io.twinlog.core.integrity;
 
 import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.engine.Engine;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Storage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -33,8 +37,10 @@ public final class Integrity {
 
     private final Logs logs;
     private final Ports ports;
-    private final Supplier<MemoryState> memory;
-    private final MarkWriter writer;
+    private final Engine engine;
+    private final Origins origins;
+    private final Doubts doubts;
+    private final Appeals appeals;
     private final boolean hasDisk;
     private final Checksums checksums;
     private final Judge judge;
@@ -43,22 +49,19 @@ public final class Integrity {
     private @Nullable Marker marker;
     private @Nullable Verification verification;
     private long dueAt = Long.MIN_VALUE;
+    private long appealAt = Long.MIN_VALUE;
     private long reportAt = Long.MIN_VALUE;
 
-    public Integrity(
-            Logs logs,
-            Ports ports,
-            boolean hasDisk,
-            DiskChecksum disk,
-            Supplier<MemoryState> memory,
-            MarkWriter writer) {
+    public Integrity(Logs logs, Ports ports, boolean hasDisk, DiskChecksum disk, Engine engine) {
         this.logs = logs;
         this.ports = ports;
         this.hasDisk = hasDisk;
-        this.memory = memory;
-        this.writer = writer;
+        this.engine = engine;
         this.checksums = new Checksums(disk);
-        this.judge = new Judge(logs, ports.clock(), checksums, () -> endSurveys(Note.Stage.DIVERGED));
+        this.origins = new Origins(logs, ports.tableStore(), checksums);
+        this.doubts = new Doubts(logs, ports.clock(), engine, disk, origins);
+        this.appeals = new Appeals(ports.random());
+        this.judge = new Judge(logs, ports.clock(), checksums, origins, doubts, () -> endSurveys(Note.Stage.DIVERGED));
         disk.listen(new DiskChecksum.Listener() {
             @Override
             public void onDiskMark(long id) {
@@ -70,6 +73,23 @@ public final class Integrity {
                 judge.forget(Storage.DISK);
                 endSurveys(Note.Stage.SPOILED);
             }
+
+            @Override
+            public void onDiskLoaded() {
+                origins.readDisk(doubts::review);
+                doubts.review();
+            }
+
+            @Override
+            public void onDisputesChanged() {
+                doubts.review();
+                wake();
+            }
+
+            @Override
+            public boolean mayDiskBeCopied() {
+                return doubts.mayDiskBeCopied();
+            }
         });
     }
 
@@ -77,24 +97,59 @@ public final class Integrity {
         return judge.status();
     }
 
+    /** Why this node's disk rows may be wrong; empty if nothing says so. */
+    public String diskDoubt() {
+        String withheld = engine.memory().tables().quarantine().describe(Set.of(Storage.DISK));
+        return withheld.isEmpty()
+                        && (doubts.isUndecided(Storage.DISK) || logs.diskOutvoted())
+                        && !doubts.isRecorded(Storage.DISK)
+                ? "its disk tables differ from another node's"
+                : withheld;
+    }
+
     /** Compares the contents of all nodes. Only the lock manager can; one that is doing so already gives that result. */
     public void verify(Consumer<VerifyReport> done) {
+        verificationToJoin().whenDone(done);
+    }
+
+    /** As {@link #verify}, with the operator's word that this seat is right in the tables that wait. */
+    public void verifyTrusting(String seat, Consumer<VerifyReport> done) {
+        if (!Seat.names(logs.seats()).contains(seat)) {
+            throw ErrorCode.BAD_REQUEST.failure("there is no seat " + Failure.quote(seat));
+        }
+        if (logs.leadership() != 0 && checksums.disk.disputes().all().isEmpty()) {
+            throw ErrorCode.BAD_REQUEST.failure("no table is in dispute, so there is no seat to trust");
+        }
+        Verification joined = verificationToJoin();
+        if (!joined.trust(seat)) {
+            throw ErrorCode.UNAVAILABLE.failure("another comparison is under way");
+        }
+        LOG.warn("The operator says that {} is right in the tables that wait", seat);
+        joined.whenDone(done);
+    }
+
+    /** One that only an appeal began is given up, since the caller wants the tables as they are now. */
+    private Verification verificationToJoin() {
         long now = ports.clock().nowNanos();
         Marker current = currentMarker(now);
         if (current == null) {
             throw ErrorCode.UNAVAILABLE.failure("only the lock manager can verify, and this node is not it");
         }
-        if (verification == null || !verification.isRunning()) {
-            Survey own = survey(ports.random().nextLong() | 1);
-            verification = new Verification(logs, current, own, memory.get().schema(), now);
-        }
-        verification.whenDone(done);
         wake();
+        if (verification == null
+                || !verification.isRunning()
+                || !(verification.hasCallers() || verification.isJudged())) {
+            Survey own = survey(ports.random().nextLong() | 1);
+            verification =
+                    new Verification(logs, current, doubts, own, engine.memory().schema(), now);
+        }
+        return verification;
     }
 
     /** Call this while the memory tables are whole and stand exactly at the mark. */
     public void onMark(byte[] encoded) {
-        MemoryState state = memory.get();
+        MemoryState state = engine.memory();
+        doubts.readNote();
         switch (Mark.decode(encoded)) {
             case Mark.Routine mark -> {
                 checksums.takeAtMark(
@@ -114,6 +169,14 @@ public final class Integrity {
         checksums.forgetMemory();
         judge.forget(Storage.MEMORY);
         endSurveys(Note.Stage.SPOILED);
+        origins.setMemoryCopied(false);
+        doubts.readNote();
+    }
+
+    /** Call this before the copy is served from. */
+    public void onMemoryCopied() {
+        origins.setMemoryCopied(hasDisk);
+        doubts.readNote();
     }
 
     /** Returns false if the message is not for this class. */
@@ -133,7 +196,13 @@ public final class Integrity {
     private void onNote(String from, Note note) {
         switch (note) {
             case Note.Question question -> judge.onQuestion(from, question.reading());
-            case Note.Answer answer -> judge.onAnswer(from, answer.reading());
+            case Note.Answer answer -> {
+                judge.onAnswer(from, answer);
+                if (!doubts.isDisputed(Storage.MEMORY)) {
+                    origins.onAnswer(from, answer.reading());
+                }
+            }
+            case Note.Appeal _ -> onAppeal(from);
             case Note.Verdict verdict -> verdicts.add(verdict);
             case Note.Findings findings ->
                 verdictOn(findings, from).ifPresent(verdict -> logs.send(from, Lane.CONTROL, verdict.encode()));
@@ -144,12 +213,13 @@ public final class Integrity {
         return verification != null && verification.id == findings.verification()
                 ? Optional.ofNullable(
                         verification.hear(findings, from, ports.clock().nowNanos()))
-                : Optional.of(new Note.Verdict(findings.verification(), List.of()));
+                : Optional.of(new Note.Verdict(findings.verification(), List.of(), Note.Scope.PARTIAL));
     }
 
     /** Never call it from within the logs. Returns the nanoseconds until it, or what it has set going, next has work. */
     public long poll() {
         long now = ports.clock().nowNanos();
+        doubts.followSchema();
         if (now < dueAt) {
             return dueAt - now;
         }
@@ -162,11 +232,24 @@ public final class Integrity {
         if (logs.diskOutvoted()) {
             judge.convict(Storage.DISK, FULL_COMPARISON);
         }
+        doubts.review();
+        origins.seekAgreement(now);
+        appeal(now);
         Marker current = currentMarker(now);
         boolean marked = current != null && current.poll(now);
+        if (current != null
+                && engine.isWhole()
+                && (verification == null || !verification.isRunning())
+                && appeals.takeDue(now)) {
+            var _ = verificationToJoin();
+        }
         if (verification != null && verification.isRunning()) {
+            boolean judged = verification.isJudged();
             wait = Math.min(wait, verification.poll(now));
+            // Its disputes have been proposed, and the logs have yet to send them.
+            marked |= verification.isJudged() && !judged;
             if (!verification.isRunning()) {
+                appeals.onComparisonEnded(now);
                 reportAtOnce();
             }
         }
@@ -174,11 +257,29 @@ public final class Integrity {
         return marked || judge.divergences() != divergences || dueAt <= now ? 0 : dueAt - now;
     }
 
+    private void appeal(long now) {
+        if (now < appealAt || !doubts.wantsComparison() || logs.featureLevel() < FeatureLevel.RELEASE_0_6) {
+            return;
+        }
+        appealAt = now + REPORT_PERIOD_NANOS;
+        if (logs.leadership() != 0) {
+            onAppeal(logs.name());
+        } else if (logs.status().ready()) {
+            logs.send(logs.leaderAddress(), Lane.CONTROL, new Note.Appeal().encode());
+        }
+    }
+
+    private void onAppeal(String from) {
+        if (logs.leadership() != 0) {
+            appeals.add(from);
+        }
+    }
+
     private @Nullable Marker currentMarker(long now) {
         if (logs.leadership() == 0) {
             marker = null;
         } else if (marker == null || marker.leadership != logs.leadership()) {
-            marker = new Marker(logs, ports.random(), memory, writer, checksums, this::wake, now);
+            marker = new Marker(logs, ports.random(), engine, doubts, checksums, this::wake, now);
         }
         return marker;
     }
@@ -189,7 +290,7 @@ public final class Integrity {
         }
         reportAt = now + REPORT_PERIOD_NANOS;
         for (Survey survey : surveys.values()) {
-            Note.Findings findings = survey.findings(logs.name(), judge.divergences());
+            Note.Findings findings = survey.findings(logs.name(), judge.divergences(), origins);
             if (logs.leadership() != 0 || (verification != null && verification.id == survey.verification)) {
                 verdictOn(findings, null).ifPresent(verdicts::add);
             } else {
@@ -206,6 +307,9 @@ public final class Integrity {
         if (survey.stands() && !verdict.differing().isEmpty()) {
             boolean onDisk = verdict.differing().stream().anyMatch(TableRef::onDisk);
             judge.convict(onDisk ? Storage.DISK : Storage.MEMORY, FULL_COMPARISON);
+        } else if (survey.stands() && verdict.scope() != Note.Scope.PARTIAL) {
+            origins.onCompared(verdict.scope() == Note.Scope.CLEAN);
+            doubts.onCompared(verdict.scope() == Note.Scope.CLEAN);
         }
         survey.end(Note.Stage.SPOILED);
     }

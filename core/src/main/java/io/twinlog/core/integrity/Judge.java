@@ -7,18 +7,18 @@ import io.twinlog.core.port.NodeLog;
 import io.twinlog.protocol.Storage;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /** Compares other nodes' checksums with this node's, and has this node rebuilt when a majority is against it. */
 final class Judge {
     private static final Logger LOG = NodeLog.of(Judge.class);
-    private static final long DISPUTE_NANOS = TimeUnit.MINUTES.toNanos(10);
 
     private final Logs logs;
     private final Clock clock;
     private final Checksums checksums;
+    private final Origins origins;
+    private final Doubts doubts;
     private final Runnable onDiverged;
     private final Map<Storage, Inquiry> inquiries = new TreeMap<>();
 
@@ -28,9 +28,10 @@ final class Judge {
     private long comparisons;
     private long divergences;
     private String lastDivergence = "";
-    private long disputedUntil = Long.MIN_VALUE;
 
-    Judge(Logs logs, Clock clock, Checksums checksums, Runnable onDiverged) {
+    Judge(Logs logs, Clock clock, Checksums checksums, Origins origins, Doubts doubts, Runnable onDiverged) {
+        this.origins = origins;
+        this.doubts = doubts;
         this.logs = logs;
         this.clock = clock;
         this.checksums = checksums;
@@ -45,18 +46,22 @@ final class Judge {
         }
         Reading own = checksums.atPlaceOf(theirs);
         comparisons += own == null ? 0 : 1;
-        return own != null && inquireIfDifferent(own, theirs);
+        boolean differs = own != null && inquireIfDifferent(own, theirs);
+        if (differs) {
+            doubts.suspect(theirs.storage());
+        }
+        return differs;
     }
 
     void onQuestion(String from, Reading theirs) {
         Reading own = checksums.atPlaceOf(theirs);
         if (own != null) {
-            logs.send(from, Lane.CONTROL, new Note.Answer(own).encode());
+            logs.send(from, Lane.CONTROL, new Note.Answer(own, origins.of(own.storage())).encode());
             inquireIfDifferent(own, theirs);
         }
     }
 
-    void onAnswer(String from, Reading theirs) {
+    void onAnswer(String from, Note.Answer theirs) {
         inquiries.values().forEach(inquiry -> inquiry.hear(from, theirs));
     }
 
@@ -70,6 +75,7 @@ final class Judge {
     /** The tables are being replaced, so what was asked about them no longer matters. */
     void forget(Storage storage) {
         inquiries.remove(storage);
+        doubts.acquit(storage);
     }
 
     /** Returns the nanoseconds until it next has work. */
@@ -81,17 +87,18 @@ final class Judge {
         }
         for (Storage storage : Storage.values()) {
             Inquiry inquiry = inquiries.get(storage);
-            Inquiry.Outcome outcome = inquiry == null ? Inquiry.Outcome.OPEN : inquiry.poll(now);
+            Inquiry.Outcome outcome = inquiry == null ? Inquiry.Outcome.OPEN : inquiry.poll(now, origins.of(storage));
             if (outcome != Inquiry.Outcome.OPEN) {
                 inquiries.remove(storage);
             }
             if (outcome == Inquiry.Outcome.THIS_NODE_DIFFERS) {
                 convict(storage, "their checksum");
-            } else if (outcome == Inquiry.Outcome.NO_MAJORITY) {
-                disputedUntil = now + DISPUTE_NANOS;
+            } else if (outcome == Inquiry.Outcome.THIS_NODE_AGREES) {
+                doubts.acquit(storage);
+            } else if (outcome == Inquiry.Outcome.NO_MAJORITY && doubts.onUndecided(storage)) {
                 LOG.error(
                         "This node's {} tables differ from another node's, and no majority of the seats says which are"
-                                + " right. Bring back any absent seats, and run 'twinlog verify'",
+                                + " right. Bring back any absent seats",
                         label(storage));
             }
         }
@@ -117,10 +124,10 @@ final class Judge {
     }
 
     IntegrityStatus status() {
-        return new IntegrityStatus(comparisons, divergences, lastDivergence, clock.nowNanos() < disputedUntil);
+        return new IntegrityStatus(comparisons, divergences, lastDivergence, doubts.isDisputed(), doubts.waitingFor());
     }
 
-    private static String label(Storage storage) {
+    static String label(Storage storage) {
         return storage == Storage.DISK ? "disk" : "memory";
     }
 }

@@ -7,6 +7,7 @@ import io.twinlog.protocol.MalformedException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What nodes tell each other about their checksums. */
 sealed interface Note {
@@ -18,10 +19,18 @@ sealed interface Note {
     int FINDINGS = 2;
     int VERDICT = 3;
 
+    // These belong to feature level 5, as do the origin in an answer and the scope in a verdict.
+    int FINDINGS_WITH_ORIGINS = 4;
+    int APPEAL = 5;
+
     /** Gives the sender's checksum, and asks for the receiver's at the same place. */
     record Question(Reading reading) implements Note {}
 
-    record Answer(Reading reading) implements Note {}
+    /** @param origin see {@link Origins} */
+    record Answer(Reading reading, @Nullable String origin) implements Note {}
+
+    /** Asks the lock manager for a full comparison. */
+    record Appeal() implements Note {}
 
     enum Stage {
         READING,
@@ -39,31 +48,63 @@ sealed interface Note {
      * @param tallies empty until it has finished
      */
     record Findings(
-            long verification, String node, Stage stage, long progress, long divergences, Map<TableRef, Tally> tallies)
+            long verification,
+            String node,
+            Stage stage,
+            long progress,
+            long divergences,
+            @Nullable String memoryOrigin,
+            @Nullable String diskOrigin,
+            Map<TableRef, Tally> tallies)
             implements Note {}
 
-    /** Ends a full comparison. It lists the tables in which the receiver differs from a majority. */
-    record Verdict(long verification, List<TableRef> differing) implements Note {}
+    /** What a full comparison has shown. */
+    enum Scope {
+        /** Too few seats were compared, or the result could not be recorded. */
+        PARTIAL,
+        /** A majority was compared, and every difference is recorded as a dispute. */
+        RECORDED,
+        /** All seats are the same. */
+        CLEAN
+    }
+
+    /** Ends a full comparison. It lists the tables for which the receiver is to be rebuilt. */
+    record Verdict(long verification, List<TableRef> differing, Scope scope) implements Note {}
 
     default byte[] encode() {
         ByteSink out = new ByteSink().writeByte(PREFIX);
         switch (this) {
             case Question question -> question.reading().write(out.writeByte(QUESTION));
-            case Answer answer -> answer.reading().write(out.writeByte(ANSWER));
+            case Answer answer -> {
+                answer.reading().write(out.writeByte(ANSWER));
+                if (answer.origin() != null) {
+                    out.writeString(answer.origin());
+                }
+            }
+            case Appeal _ -> out.writeByte(APPEAL);
             case Findings findings -> {
-                out.writeByte(FINDINGS).writeLong(findings.verification()).writeString(findings.node());
+                out.writeByte(findings.diskOrigin() == null ? FINDINGS : FINDINGS_WITH_ORIGINS)
+                        .writeLong(findings.verification())
+                        .writeString(findings.node());
                 out.writeByte(findings.stage().ordinal())
                         .writeVarLong(findings.progress())
                         .writeVarLong(findings.divergences());
+                if (findings.memoryOrigin() != null && findings.diskOrigin() != null) {
+                    out.writeString(findings.memoryOrigin()).writeString(findings.diskOrigin());
+                }
                 findings.tallies().forEach((table, tally) -> {
-                    writeTable(table, out);
+                    table.write(out);
                     out.writeVarLong(tally.rows()).writeLong(tally.sum());
                 });
             }
-            case Verdict verdict ->
+            case Verdict verdict -> {
                 out.writeByte(VERDICT)
                         .writeLong(verdict.verification())
-                        .writeList(verdict.differing(), Note::writeTable);
+                        .writeList(verdict.differing(), TableRef::write);
+                if (verdict.scope() != Scope.PARTIAL) {
+                    out.writeByte(verdict.scope().ordinal());
+                }
+            }
         }
         return out.toByteArray();
     }
@@ -73,16 +114,23 @@ sealed interface Note {
         int kind = in.readByte();
         return switch (kind) {
             case QUESTION -> new Question(Reading.read(in));
-            case ANSWER -> new Answer(Reading.read(in));
-            case FINDINGS ->
+            case ANSWER -> new Answer(Reading.read(in), in.hasRemaining() ? in.readString() : null);
+            case APPEAL -> new Appeal();
+            case FINDINGS, FINDINGS_WITH_ORIGINS ->
                 new Findings(
                         in.readLong(),
                         in.readString(),
                         in.readEnum(Stage.values()),
                         in.readVarLong(),
                         in.readVarLong(),
+                        kind == FINDINGS ? null : in.readString(),
+                        kind == FINDINGS ? null : in.readString(),
                         readTallies(in));
-            case VERDICT -> new Verdict(in.readLong(), in.readList(Note::readTable));
+            case VERDICT ->
+                new Verdict(
+                        in.readLong(),
+                        in.readList(TableRef::read),
+                        in.hasRemaining() ? in.readEnum(Scope.values()) : Scope.PARTIAL);
             default -> throw new MalformedException("there is no note of kind " + kind);
         };
     }
@@ -90,16 +138,8 @@ sealed interface Note {
     private static Map<TableRef, Tally> readTallies(ByteSource in) {
         Map<TableRef, Tally> tallies = new LinkedHashMap<>();
         while (in.hasRemaining()) {
-            tallies.put(readTable(in), new Tally(in.readVarLong(), in.readLong()));
+            tallies.put(TableRef.read(in), new Tally(in.readVarLong(), in.readLong()));
         }
         return tallies;
-    }
-
-    private static void writeTable(TableRef table, ByteSink out) {
-        out.writeInt(table.id()).writeBoolean(table.onDisk());
-    }
-
-    private static TableRef readTable(ByteSource in) {
-        return new TableRef(in.readInt(), in.readBoolean());
     }
 }

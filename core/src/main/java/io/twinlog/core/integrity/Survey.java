@@ -4,6 +4,7 @@ import io.twinlog.core.port.Store;
 import io.twinlog.core.port.StoreKeys;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.StoredRow;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -110,7 +111,15 @@ final class Survey {
         }
     }
 
-    Note.Findings findings(String node, long divergences) {
-        return new Note.Findings(verification, node, stage, steps + pages, divergences, stands() ? tallies : Map.of());
+    Note.Findings findings(String node, long divergences, Origins origins) {
+        return new Note.Findings(
+                verification,
+                node,
+                stage,
+                steps + pages,
+                divergences,
+                origins.of(Storage.MEMORY),
+                origins.of(Storage.DISK),
+                stands() ? tallies : Map.of());
     }
 }

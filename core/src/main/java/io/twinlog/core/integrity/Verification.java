@@ -2,11 +2,11 @@ package io.twinlog.core.integrity;
 
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.protocol.Schema;
-import io.twinlog.protocol.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,13 +39,14 @@ final class Verification {
     final long id;
     private final Logs logs;
     private final Marker marker;
+    private final Doubts doubts;
     private final Survey own;
     private final long begunAt;
+    private final boolean keepsDisputes;
     /** Those that are compared. A seat may have another by the end. */
     private final Map<String, Long> disks;
 
-    private final Map<Integer, String> names =
-            new HashMap<>(Map.of(TableRef.LEASES.id(), "(leases)", TableRef.NOTES.id(), "(notes)"));
+    private final Map<TableRef, String> names;
     private final Map<String, Note.Findings> findings = new TreeMap<>();
     private final Map<String, String> addresses = new TreeMap<>();
     private final Map<String, Long> movedAt = new HashMap<>();
@@ -53,22 +54,23 @@ final class Verification {
     private @Nullable Slice slice = Slice.first(SLICE_BYTES);
     private long steps;
     private long stepAt;
+    private @Nullable String trusted;
     private @Nullable Comparison result;
 
-    Verification(Logs logs, Marker marker, Survey own, Schema schema, long now) {
+    /** Null until the result has been announced. That waits for its disputes to be in both logs. */
+    private Note.@Nullable Scope scope;
+
+    Verification(Logs logs, Marker marker, Doubts doubts, Survey own, Schema schema, long now) {
         this.id = own.verification;
         this.logs = logs;
         this.marker = marker;
+        this.doubts = doubts;
         this.own = own;
         this.begunAt = now;
+        this.keepsDisputes = logs.featureLevel() >= FeatureLevel.RELEASE_0_6;
         this.disks = logs.diskIds();
         this.stepAt = now;
-        for (Table table : schema.tables()) {
-            names.put(table.id(), table.name());
-            table.indexes()
-                    .forEach(index -> names.put(
-                            index.id(), table.name() + " (" + index.definition().name() + ")"));
-        }
+        this.names = TableNames.of(schema);
         logs.proposeDisk(DiskChecksum.mark(id));
     }
 
@@ -77,13 +79,37 @@ final class Verification {
     }
 
     boolean isRunning() {
-        return result == null;
+        return scope == null;
+    }
+
+    boolean isJudged() {
+        return result != null;
+    }
+
+    boolean hasCallers() {
+        return !callers.isEmpty();
+    }
+
+    /** Returns false if it is too late, or another seat has been named. */
+    boolean trust(String seat) {
+        if (trusted == null && result == null) {
+            trusted = seat;
+        }
+        return seat.equals(trusted);
+    }
+
+    private Note.@Nullable Verdict verdictOn(String node) {
+        if (result == null || scope == null) {
+            return null;
+        }
+        boolean binding = scope != Note.Scope.PARTIAL || !keepsDisputes;
+        return new Note.Verdict(id, binding ? result.outvotedIn(node) : List.of(), scope);
     }
 
     /** Returns the verdict on that node, once there is one. The address is null for this node. */
     Note.@Nullable Verdict hear(Note.Findings found, @Nullable String address, long now) {
         if (result != null) {
-            return new Note.Verdict(id, result.outvotedIn(found.node()));
+            return verdictOn(found.node());
         }
         Note.Findings before = findings.get(found.node());
         boolean news = before == null
@@ -103,9 +129,12 @@ final class Verification {
     /** Returns the nanoseconds until its next step, if a timer must bring that about. */
     long poll(long now) {
         if (logs.leadership() != marker.leadership) {
-            finish("the lock manager changed");
-        } else if (now - begunAt >= SHORTEST_NANOS && nodes().noneMatch(node -> isAwaited(node, now))) {
-            finish("it got no further");
+            announce(false, "the lock manager changed");
+        } else if (result != null
+                || (now - begunAt >= SHORTEST_NANOS && nodes().noneMatch(node -> isAwaited(node, now)))) {
+            if (!keepsDisputes || marker.record(judge().disputes())) {
+                announce(keepsDisputes, "it got no further");
+            }
         } else if (slice != null) {
             if (now < stepAt) {
                 return stepAt - now;
@@ -139,24 +168,37 @@ final class Verification {
                 && now - movedAt.getOrDefault(node, begunAt) < (found == null ? SILENCE_NANOS : PATIENCE_NANOS);
     }
 
-    private void finish(String unfinished) {
-        List<String> seats = Seat.names(logs.seats());
-        Comparison compared = new Comparison(seats, findings, names);
-        result = compared;
+    private Comparison judge() {
+        if (result == null) {
+            Comparison.Terms terms = new Comparison.Terms(
+                    Seat.names(logs.seats()),
+                    logs.name(),
+                    marker.disputes(),
+                    trusted,
+                    keepsDisputes && logs.status().mayLoseOne());
+            result = new Comparison(terms, findings, names);
+        }
+        return result;
+    }
+
+    private void announce(boolean recorded, String unfinished) {
+        Comparison compared = judge();
+        scope = recorded ? compared.scope() : Note.Scope.PARTIAL;
+        if (scope == Note.Scope.CLEAN && !disks.equals(logs.diskIds())) {
+            scope = Note.Scope.RECORDED;
+        }
+        if (keepsDisputes && !recorded && !compared.disputes().equals(marker.disputes())) {
+            doubts.onUnrecorded();
+        }
         // A node that has restarted, or whose lock manager has, never gets the verdict that it was waiting for.
-        for (String seat : seats) {
-            Long disk = disks.get(seat);
-            if (disk != null && compared.outvotedIn(seat).stream().anyMatch(TableRef::onDisk)) {
+        disks.forEach((seat, disk) -> {
+            if (Objects.requireNonNull(verdictOn(seat)).differing().stream().anyMatch(TableRef::onDisk)) {
                 logs.noteOutvoted(seat, disk);
             }
-        }
-        // All hear of it together, or the first to be rebuilt could copy from another that has yet to ask.
-        addresses.forEach((node, address) -> {
-            List<TableRef> differing = compared.outvotedIn(node);
-            if (!differing.isEmpty()) {
-                logs.send(address, Lane.CONTROL, new Note.Verdict(id, differing).encode());
-            }
         });
+        // All hear of it together, or the first to be rebuilt could copy from another that has yet to ask.
+        addresses.forEach((node, address) -> logs.send(
+                address, Lane.CONTROL, Objects.requireNonNull(verdictOn(node)).encode()));
         VerifyReport report = compared.report(unfinished);
         callers.forEach(caller -> caller.accept(report));
     }

@@ -4,6 +4,7 @@ import io.twinlog.core.callers.Binding;
 import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.state.MemoryState;
+import io.twinlog.core.state.TableRef;
 import io.twinlog.core.transactions.Lease;
 import io.twinlog.core.transactions.LeaseOperations;
 import io.twinlog.core.transactions.OpenLeases;
@@ -77,6 +78,7 @@ public final class LeaseCalls {
         Lease lease = openLeases.find(id.granted());
         long epoch = context.memory().epoch();
         if (lease == null
+                || context.memory().tables().quarantine().withholds(TableRef.LEASES)
                 || !Objects.requireNonNull(call.binding()).isLive()
                 || !lease.principal().equals(principal)
                 || (call.request().epoch() != 0 && call.request().epoch() != epoch)

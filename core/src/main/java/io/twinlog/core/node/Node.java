@@ -43,8 +43,7 @@ public final class Node implements AutoCloseable {
         DiskChecksum diskChecksum = new DiskChecksum(disk);
         cluster = new Cluster(settings.cluster(), ports, diskChecksum, new ToEngine());
         engine = new Engine(settings.engine(), ports, threads, cluster, disk, this::onMark);
-        integrity = new Integrity(
-                cluster, ports, !settings.cluster().replica(), diskChecksum, engine::memory, engine::mark);
+        integrity = new Integrity(cluster, ports, !settings.cluster().replica(), diskChecksum, engine);
         desk = new FrontDesk(cluster, engine);
         workers = Stream.generate(() -> engine.addWorker(desk))
                 .limit(threads.workers())
@@ -142,6 +141,9 @@ public final class Node implements AutoCloseable {
         @Override
         public void installCopy(CopyPart part) {
             engine.installCopy(part);
+            if (part.next() == null) {
+                integrity.onMemoryCopied();
+            }
         }
 
         @Override

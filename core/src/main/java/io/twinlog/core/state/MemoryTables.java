@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryTables {
     private final MemoryStore store;
     private final Gate gate;
+    private volatile Quarantine quarantine = Quarantine.NONE;
     /** Every table and index, by its id. */
     private final Int2ObjectHashMap<MemoryTable> tables = new Int2ObjectHashMap<>();
 
@@ -60,6 +61,17 @@ public final class MemoryTables {
     public MemoryTable owned(int id) {
         gate.shut();
         return table(id);
+    }
+
+    /** It covers the disk tables too. */
+    public Quarantine quarantine() {
+        return quarantine;
+    }
+
+    public void setQuarantine(Quarantine next) {
+        if (!next.equals(quarantine)) {
+            quarantine = next;
+        }
     }
 
     public MemoryTable table(int id) {

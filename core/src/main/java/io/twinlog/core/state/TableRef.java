@@ -1,5 +1,7 @@
 package io.twinlog.core.state;
 
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
@@ -24,6 +26,18 @@ public record TableRef(int id, boolean onDisk) {
 
     public static TableRef of(Table table, Index index) {
         return new TableRef(index.id(), table.definition().storage() == Storage.DISK);
+    }
+
+    public Storage storage() {
+        return onDisk ? Storage.DISK : Storage.MEMORY;
+    }
+
+    public void write(ByteSink out) {
+        out.writeInt(id).writeBoolean(onDisk);
+    }
+
+    public static TableRef read(ByteSource in) {
+        return new TableRef(in.readInt(), in.readBoolean());
     }
 
     /** Every table of the schema, and every index that has entries. */

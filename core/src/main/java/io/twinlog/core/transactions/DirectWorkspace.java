@@ -87,6 +87,7 @@ public final class DirectWorkspace extends WritingWorkspace {
 
     @Override
     boolean lacksGroup(TableRef table, RowKey key) {
+        tables.quarantine().check(table);
         return !table.onDisk()
                 && unlatched(access.probeGroup(tables.table(table.id()), key, true)) == MemoryTable.ABSENT;
     }
@@ -96,6 +97,7 @@ public final class DirectWorkspace extends WritingWorkspace {
         if (table.onDisk()) {
             throw Suspended.NEEDS_LOCKS;
         }
+        tables.quarantine().check(table);
         int imageAt = undo.size();
         int valueLength = value == null ? Writes.NONE : value.size();
         byte[] bytes = value == null ? key.array() : value.array();
@@ -121,6 +123,7 @@ public final class DirectWorkspace extends WritingWorkspace {
     /** The table has changed the entry already, and so will every node's. */
     @Override
     void followRow(TableRef index, ByteSink entry, boolean added) {
+        tables.quarantine().check(index);
         checkUnlocked(index, entry.array(), entry.size());
         int entryLength = Indexes.ENTRY_VALUE.length;
         countWrite(index, entry.size(), added ? entryLength : Writes.NONE, added ? Writes.NONE : entryLength);
@@ -150,6 +153,7 @@ public final class DirectWorkspace extends WritingWorkspace {
     /** Leases change only at the gate, so a worker needs no latch to rely on what it has seen. */
     @Override
     String ownerOfOpenLease(long epoch, long number) {
+        tables.quarantine().check(TableRef.LEASES);
         if (tables.leaseWrites() != checkedAtLeaseWrites || openLeases.size() >= REMEMBERED_LEASES) {
             checkedAtLeaseWrites = tables.leaseWrites();
             openLeases.clear();

@@ -254,6 +254,7 @@ public class Workspace {
 
     /** Appends the row's value and returns its length, or {@link Writes#NONE}. */
     int get(TableRef table, RowKey key, boolean forWrite, ByteSink out) {
+        tables.quarantine().check(table);
         countKeys(key.length());
         int length = table.onDisk()
                 ? diskRows.get(table.id(), key, fetched, missed, out)
@@ -321,6 +322,7 @@ public class Workspace {
     }
 
     final RowChanges.Source source(TableRef table, KeyRange range, int rows, boolean forWrite) {
+        tables.quarantine().check(table);
         countKeys(range.from().length);
         RowChanges.Source source = table.onDisk()
                 ? diskRows.range(table.id(), range.from(), range.to(), rows, fetched, missed, this::countDeleted)
@@ -338,6 +340,7 @@ public class Workspace {
     }
 
     private boolean visitMemory(TableRef table, KeyRange range, boolean forWrite, RowVisitor visitor) {
+        tables.quarantine().check(table);
         int end = access.scan(tables.table(table.id()), range.from(), range.to(), range.after(), forWrite, visitor);
         return unlatched(end) == TableAccess.ENDED;
     }

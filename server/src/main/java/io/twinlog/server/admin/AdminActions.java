@@ -9,6 +9,7 @@ import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.engine.EngineStatus;
 import io.twinlog.core.node.AdminHandler;
 import io.twinlog.core.node.Node;
+import io.twinlog.core.state.MemoryState;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,7 @@ public final class AdminActions implements AdminHandler {
     static final String LOCKS = "locks";
     static final String LEASES = "leases";
     static final String VERIFY = "verify";
+    static final String TRUST = "verify-trusting";
     static final String OBEYS_CREDENTIALS = "credentials-obeyed";
     static final String DECLARE_LOST = "seats-lost";
     static final String CHANGE_SEATS = "seats-change";
@@ -71,7 +74,14 @@ public final class AdminActions implements AdminHandler {
         this.node = node;
         this.status = status;
         this.loop = loop;
-        backups = tables == null ? null : new BackupSource(tables, node.cluster()::status);
+        backups = tables == null
+                ? null
+                : new BackupSource(tables, node.cluster()::status, node.integrity()::diskDoubt, this::confirmDiskIndex);
+    }
+
+    private void confirmDiskIndex(LongConsumer done) {
+        MemoryState memory = node.engine().memory();
+        node.engine().whenCurrent(memory, () -> done.accept(memory.committed().publishedDiskIndex()));
     }
 
     @Override
@@ -121,6 +131,14 @@ public final class AdminActions implements AdminHandler {
                         || credentials.obey(change.field("name").text(), version))));
             }
             case VERIFY -> node.integrity().verify(report -> answer.accept(Records.json(report)));
+            case TRUST ->
+                node.integrity()
+                        .verifyTrusting(
+                                Json.parse(command.argument())
+                                        .allowOnly(List.of("seat"))
+                                        .field("seat")
+                                        .text(),
+                                report -> answer.accept(Records.json(report)));
             case DECLARE_LOST -> node.cluster().declareLost(seats(command).list(this::knownSeat), ordered);
             case CHANGE_SEATS -> node.cluster().changeSeats(readSeats(seats(command)), ordered);
             case EDIT_SEATS -> {

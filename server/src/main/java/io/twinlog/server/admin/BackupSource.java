@@ -16,6 +16,8 @@ import java.util.Base64;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,8 @@ public final class BackupSource implements AdminHandler {
 
     private final RocksStore tables;
     private final Supplier<ClusterStatus> status;
+    private final Supplier<String> doubt;
+    private final Consumer<LongConsumer> confirm;
     private @Nullable Backup backup;
     private @Nullable CompletionStage<String> watchedInterruption;
 
@@ -66,7 +70,14 @@ public final class BackupSource implements AdminHandler {
         }
     }
 
-    BackupSource(RocksStore tables, Supplier<ClusterStatus> status) {
+    /**
+     * @param doubt says why this node's disk rows may be wrong; empty if nothing says so
+     * @param confirm gives an index that covers every disk commit acknowledged so far, once a majority has confirmed that, or never
+     */
+    BackupSource(
+            RocksStore tables, Supplier<ClusterStatus> status, Supplier<String> doubt, Consumer<LongConsumer> confirm) {
+        this.doubt = doubt;
+        this.confirm = confirm;
         this.tables = tables;
         this.status = status;
     }
@@ -77,7 +88,7 @@ public final class BackupSource implements AdminHandler {
         switch (admin.action()) {
             case POSITION -> {
                 endIfStuck(connection);
-                send(connection, sequence, Long.toString(position()));
+                tellPosition(connection, sequence);
             }
             case BEGIN, BEGIN_AND_REDACT ->
                 begin(
@@ -88,6 +99,24 @@ public final class BackupSource implements AdminHandler {
             case READ -> read(connection, sequence, (int) argument.integer(0, Integer.MAX_VALUE));
             default -> throw ErrorCode.BAD_REQUEST.failure("there is no action " + Failure.quote(admin.action()));
         }
+    }
+
+    /** A lock manager that was replaced may not know it. A backup's owner asks only for a sign of life. */
+    private void tellPosition(ClientConnection connection, long sequence) {
+        long position = position();
+        if (position == 0 || (backup != null && backup.owner.equals(connection))) {
+            send(connection, sequence, "0");
+        } else {
+            confirm.accept(index -> send(connection, sequence, Long.toString(Math.max(position, index))));
+        }
+    }
+
+    private boolean endIfInDoubt() {
+        String why = doubt.get();
+        if (!why.isEmpty()) {
+            end("gives no backup while it is in doubt: " + why);
+        }
+        return !why.isEmpty();
     }
 
     private long position() {
@@ -180,7 +209,7 @@ public final class BackupSource implements AdminHandler {
     }
 
     private void ifStillPossible(Backup begun, Runnable storeWork) {
-        if (!begun.equals(backup)) {
+        if (!begun.equals(backup) || endIfInDoubt()) {
             return;
         }
         ClusterStatus now = status.get();
@@ -214,7 +243,7 @@ public final class BackupSource implements AdminHandler {
 
     private void answer(Backup begun, long sequence, String json) {
         begun.unreadyLooks = 0;
-        if (begun.unanswered.remove(sequence)) {
+        if (!endIfInDoubt() && begun.unanswered.remove(sequence)) {
             send(begun.owner, sequence, json);
         }
     }

@@ -93,6 +93,10 @@ public final class Metrics {
                 "Times that this node differed from a majority, and was rebuilt",
                 Map.of(Labels.EMPTY, integrity.divergences()));
         flag("divergence_disputed", "Whether it differs from a node, and no majority settles it", integrity.disputed());
+        flag(
+                "tables_withheld",
+                "Whether it withholds a table whose rows may be wrong",
+                !integrity.waitingFor().isEmpty());
     }
 
     private void addSeats() {

@@ -54,9 +54,18 @@ public final class Operator {
 
     /** Compares the contents of all nodes, for as long as that takes. */
     public CompletableFuture<VerifyReport> verify() {
+        return verify(AdminActions.VERIFY, "{}");
+    }
+
+    /** As {@link #verify()}, and takes this seat for right in the tables that wait. */
+    public CompletableFuture<VerifyReport> verifyTrusting(String seat) {
+        return verify(AdminActions.TRUST, Json.text(Records.json(Map.of("seat", seat))));
+    }
+
+    private CompletableFuture<VerifyReport> verify(String action, String argument) {
         long askedAt = System.nanoTime();
         return new Operator(client.withTimeout(ORDER_TIMEOUT))
-                .askLockManager(AdminActions.VERIFY, VerifyReport.class, status())
+                .askLockManager(action, argument, VerifyReport.class, status())
                 // The call has reached its time limit, but the comparison goes on. The next call joins it.
                 .exceptionallyCompose(error -> System.nanoTime() - askedAt >= ORDER_TIMEOUT.toNanos()
                         ? verify()
@@ -124,16 +133,17 @@ public final class Operator {
     }
 
     private <T> CompletableFuture<T> askLockManager(String action, Class<T> type) {
-        return askLockManager(action, type, status());
+        return askLockManager(action, "{}", type, status());
     }
 
-    private <T> CompletableFuture<T> askLockManager(String action, Class<T> type, CompletableFuture<NodeStatus> seen) {
+    private <T> CompletableFuture<T> askLockManager(
+            String action, String argument, Class<T> type, CompletableFuture<NodeStatus> seen) {
         return seen.thenCompose(this::orFromAnotherSeat).thenCompose(status -> {
             NodeStatus.LockManager manager = status.lockManager();
             if (manager == null) {
                 throw ErrorCode.UNAVAILABLE.failure("there is no lock manager: " + status.waitingFor());
             }
-            return ask(client.onNode(manager.address()), action, "{}", type);
+            return ask(client.onNode(manager.address()), action, argument, type);
         });
     }
 

@@ -1,7 +1,9 @@
 package io.twinlog.server.storage;
 
+import io.twinlog.core.cluster.disk.Provenance;
 import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.core.state.Disputes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,6 +36,8 @@ public final class Restore {
             tables.replaceWithCopy(files.finish());
             boolean hasCredentials;
             try (Database restored = open(folder, StoreKind.TABLES)) {
+                // Both name seats of the old cluster.
+                restored.write(List.of(Provenance.clearOrigin().delete(Disputes.KEY)), true);
                 hasCredentials = new BackupTables(restored).holdCredentials();
             }
             verifyAndMark(folder, level);

@@ -456,12 +456,13 @@ components:
         troubleBySeat: {type: object, additionalProperties: {type: string}, description: Why a new connection to a seat fails}
     Integrity:
       type: object
-      required: [comparisons, divergences, lastDivergence, disputed]
+      required: [comparisons, divergences, lastDivergence, disputed, waitingFor]
       properties:
         comparisons: {$ref: "#/components/schemas/Count"}
         divergences: {$ref: "#/components/schemas/Count"}
         lastDivergence: {type: string, description: What differed when this node was last rebuilt; empty if it never was}
         disputed: {type: boolean, description: It differs from another node and no majority settles it}
+        waitingFor: {type: string, description: Which tables it withholds because their rows may be wrong and what ends that; empty if none}
     Links:
       type: object
       required: [delivery, racks, mayLoseRack]

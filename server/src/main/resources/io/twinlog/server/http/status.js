@@ -57,8 +57,9 @@ function showStatus(status) {
   if (!status.ready) show("verdict", "Not ready", "bad");
   else if (up < status.seats.length) show("verdict", "Ready, with seats down", "warn");
   else show("verdict", "Ready", "good");
-  show("waiting", status.waitingFor);
-  byId("waiting").hidden = !status.waitingFor;
+  const waiting = status.waitingFor || status.integrity.waitingFor;
+  show("waiting", waiting);
+  byId("waiting").hidden = !waiting;
   show("obstacle", `Restart no node: ${status.restartObstacle}`);
   byId("obstacle").hidden = !status.restartObstacle;
   showCertificate(status.certificateExpiresAt);

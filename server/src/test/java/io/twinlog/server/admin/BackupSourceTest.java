@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,12 +31,14 @@ class BackupSourceTest implements ClientConnection {
     private long applied = 10;
     private boolean ready = true;
     private int storeSteps;
+    private String doubt = "";
+    private final List<LongConsumer> unconfirmed = new ArrayList<>();
 
     @Test
     void tablesThatWentBackWhileTheyWereCheckedGiveNoBackup(@TempDir Path data)
             throws IOException, InterruptedException {
         try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
-            BackupSource source = new BackupSource(tables, this::status);
+            BackupSource source = sourceOf(tables);
             source.handle(this, 1, new Command.Admin(BackupSource.BEGIN, "10"));
             applied = 3;
             assertThat(nextReply()).isInstanceOf(Reply.Failed.class);
@@ -49,7 +52,7 @@ class BackupSourceTest implements ClientConnection {
     @Test
     void aCallerThatAsksAgainWaitsForTheSameWork(@TempDir Path data) throws IOException, InterruptedException {
         try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
-            BackupSource source = new BackupSource(tables, this::status);
+            BackupSource source = sourceOf(tables);
             source.handle(this, 1, new Command.Admin(BackupSource.BEGIN, "10"));
             source.handle(this, 2, new Command.Admin(BackupSource.BEGIN, "10"));
             assertThat(nextReply())
@@ -64,7 +67,7 @@ class BackupSourceTest implements ClientConnection {
             throws IOException, InterruptedException {
         Files.createDirectories(data.resolve("tables/current"));
         try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
-            BackupSource source = new BackupSource(tables, this::status);
+            BackupSource source = sourceOf(tables);
             for (int sequence = 1; sequence <= 2; sequence++) {
                 source.handle(this, sequence, new Command.Admin(BackupSource.BEGIN, "10"));
                 assertThat(nextReply()).isInstanceOf(Reply.Failed.class);
@@ -80,7 +83,7 @@ class BackupSourceTest implements ClientConnection {
     void backupsThatAreBrokenOffDoNotEachReadTheTables(@TempDir Path data) throws IOException, InterruptedException {
         int brokenOff = 30;
         try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
-            BackupSource source = new BackupSource(tables, this::status);
+            BackupSource source = sourceOf(tables);
             for (int sequence = 1; sequence <= brokenOff; sequence++) {
                 source.handle(this, sequence, new Command.Admin(BackupSource.BEGIN, "10"));
                 source.onClosed(this);
@@ -96,7 +99,7 @@ class BackupSourceTest implements ClientConnection {
             throws IOException, InterruptedException {
         try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {}, _ -> 0)) {
             tables.write(new WriteBatch().put(new byte[] {StoreKeys.ROWS}, new byte[1]), true, () -> {});
-            BackupSource source = new BackupSource(tables, this::status);
+            BackupSource source = sourceOf(tables);
             source.handle(this, 1, new Command.Admin(BackupSource.BEGIN, "10"));
             assertThat(nextReply())
                     .isInstanceOfSatisfying(
@@ -112,7 +115,7 @@ class BackupSourceTest implements ClientConnection {
     @Test
     void aBackupEndsOnceItsNodeHasLongBeenUnready(@TempDir Path data) throws IOException {
         try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
-            BackupSource source = new BackupSource(tables, this::status);
+            BackupSource source = sourceOf(tables);
             source.handle(this, 1, new Command.Admin(BackupSource.BEGIN, "10"));
             for (int look = 0; look < 3 * BackupSource.MOST_UNREADY_LOOKS; look++) {
                 assertThat(replies).noneMatch(Reply.Failed.class::isInstance);
@@ -131,7 +134,7 @@ class BackupSourceTest implements ClientConnection {
     @Test
     void aBackupThatWaitsMakesItsNodeNoticeThatReadsHang(@TempDir Path data) throws IOException, InterruptedException {
         try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
-            BackupSource source = new BackupSource(tables, this::status);
+            BackupSource source = sourceOf(tables);
             source.handle(this, 1, new Command.Admin(BackupSource.BEGIN, "10"));
             assertThat(nextReply()).isInstanceOf(Reply.Done.class);
             Path pipe = data.resolve("tables/current/999999.sst");
@@ -148,6 +151,39 @@ class BackupSourceTest implements ClientConnection {
             }
             assertThat(tables.interruption().toCompletableFuture()).isNotDone();
         }
+    }
+
+    @Test
+    void aNodeInDoubtNeitherBeginsNorContinuesABackup(@TempDir Path data) throws IOException, InterruptedException {
+        try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
+            BackupSource source = sourceOf(tables);
+            source.handle(this, 1, new Command.Admin(BackupSource.BEGIN, "10"));
+            assertThat(nextReply()).isInstanceOf(Reply.Done.class);
+
+            doubt = "table users waits";
+            for (String action : List.of(BackupSource.READ, BackupSource.BEGIN)) {
+                source.handle(this, 2, new Command.Admin(action, "0"));
+                assertThat(nextReply())
+                        .isInstanceOfSatisfying(
+                                Reply.Failed.class,
+                                refusal -> assertThat(refusal.message()).contains(doubt));
+            }
+        }
+    }
+
+    @Test
+    void aLockManagerGivesItsPositionOnlyOnceAMajorityConfirmsIt(@TempDir Path data) throws IOException {
+        try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
+            sourceOf(tables).handle(this, 1, new Command.Admin(BackupSource.POSITION, "0"));
+            assertThat(replies).isEmpty();
+
+            unconfirmed.getFirst().accept(12);
+            assertThat(((Reply.Done) replies.getFirst()).result()).asString().isEqualTo("12");
+        }
+    }
+
+    private BackupSource sourceOf(RocksStore tables) {
+        return new BackupSource(tables, this::status, () -> doubt, unconfirmed::add);
     }
 
     private Reply nextReply() throws InterruptedException {

@@ -120,6 +120,9 @@ class SetAsideTest {
                 Files.write(file, new byte[0]);
             }
         }
+        try (SyncMark mark = new SyncMark(current(StoreKind.LOG))) {
+            mark.advance(1000);
+        }
 
         Restore.fromSurvivor(data);
 

@@ -1,107 +1,32 @@
 package io.twinlog.simulation;
 
 import static io.twinlog.client.Columns.with;
-import static io.twinlog.protocol.ColumnType.INT64;
-import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
 import static io.twinlog.simulation.Scripts.count;
 import static io.twinlog.simulation.Scripts.increment;
-import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Steps;
-import io.twinlog.client.TableBuilder;
-import io.twinlog.client.Twinlog;
-import io.twinlog.core.cluster.ClusterSettings;
-import io.twinlog.core.cluster.ClusterSettings.Sizes;
-import io.twinlog.core.integrity.IntegrityStatus;
 import io.twinlog.core.integrity.VerifyReport;
 import io.twinlog.core.integrity.VerifyReport.Outcome;
-import io.twinlog.core.manager.EngineSettings;
-import io.twinlog.core.memory.MemoryTable;
-import io.twinlog.core.memory.RowKey;
-import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.FeatureLevel;
-import io.twinlog.core.state.DiskKeys;
 import io.twinlog.core.state.DiskState;
-import io.twinlog.core.state.MemoryTables;
-import io.twinlog.protocol.ByteSink;
-import io.twinlog.protocol.IndexDefinition;
-import io.twinlog.protocol.Keys;
-import io.twinlog.protocol.StoredRow;
-import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.world.Disk;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Tables are changed behind their node's back. Each has an index, and is many slices or pages long. */
-class DivergenceTest {
-    private static final int ROWS = 3000;
-    private static final Sizes SHORT_DISK_LOG = new Sizes(1 << 20, 1 << 16, 1 << 20, 1 << 16, 1 << 16, 200 << 20);
-
-    enum Victim {
-        FOLLOWER,
-        LOCK_MANAGER,
-        REPLICA
-    }
-
-    private SimulatedCluster cluster;
-    private Twinlog db;
-    private SimulatedNode replica;
-    private long convictedAt;
-    private boolean writing;
-
-    @BeforeEach
-    void start() {
-        startWith(settings -> settings);
-    }
-
-    private void startWith(UnaryOperator<ClusterSettings> change) {
-        cluster = SimulatedCluster.start(1, 3, node -> new NodeSettings(change.apply(node), EngineSettings.DEFAULT));
-        replica = cluster.addReplica();
-        replica.start();
-        db = cluster.connect();
-        for (TableBuilder table : List.of(TableBuilder.memoryTable(MEMORY), TableBuilder.diskTable(DISK))) {
-            table.key("id", STRING).column("count", INT64).column("text", STRING);
-            cluster.await(db.tables().createAsync(table.build()));
-            IndexDefinition index = new IndexDefinition("by_count", List.of("count"), false);
-            cluster.await(db.tables().createIndexAsync(table.build().name(), index));
-        }
-        for (int from = 0; from < ROWS; from += 100) {
-            Steps steps = new Steps();
-            for (int i = from; i < from + 100; i++) {
-                for (String table : List.of(MEMORY, DISK)) {
-                    steps.put(
-                            table, with("id", "row" + i).and("count", (long) i).and("text", "x".repeat(200)));
-                }
-            }
-            cluster.await(db.runAsync(steps));
-        }
-        cluster.awaitReady(cluster.nodes());
-        cluster.runFor(SECOND);
-    }
-
-    @AfterEach
-    void stop() {
-        cluster.close();
-    }
-
+/** A node that differs from a majority is found and rebuilt. */
+class DivergenceTest extends TamperedCluster {
     @Test
     void nodesUnderLoadCompareTheirChecksumsAndPassAFullComparison() {
         keepWriting();
@@ -205,7 +130,6 @@ class DivergenceTest {
     }
 
     @Test
-    @KnownBug(journal = "a-copy-gives-a-wrong-row-a-majority", failsWith = "the row on the seat that was right")
     void aCopyGivesAWrongDiskRowNoMajority() {
         cluster.close();
         startWith(settings -> settings.with(SHORT_DISK_LOG));
@@ -249,7 +173,6 @@ class DivergenceTest {
     }
 
     @Test
-    @KnownBug(journal = "old-verdicts-take-restored-disks", failsWith = "the seats after the restore")
     void oldVerdictsLeaveTheDisksOfARestoredMajority() {
         assertThat(restoreAMajorityFromBeforeItsVerdicts())
                 .as("the seats after the restore")
@@ -297,7 +220,7 @@ class DivergenceTest {
     }
 
     @Test
-    void disksAreNotGivenUpIfThoseThatAreRightAreNoMajority() {
+    void disksAreGivenUpOneAtATimeIfThoseThatAreRightAreNoMajority() {
         List<SimulatedNode> wrong = cluster.nodesExcept(List.of(cluster.awaitLeader(), replica));
         Map.Entry<byte[], byte[]> row =
                 lastDiskRow(wrong.getFirst(), table(DISK).id());
@@ -312,7 +235,8 @@ class DivergenceTest {
         assertThat(report.nodes())
                 .filteredOn(node -> node.outcome() == Outcome.DIFFERS)
                 .hasSize(2)
-                .allMatch(node -> node.detail().contains("is not rebuilt"));
+                .filteredOn(node -> node.detail().contains("is not rebuilt"))
+                .hasSize(1);
     }
 
     @Test
@@ -396,83 +320,5 @@ class DivergenceTest {
         assertThat(cluster.nodes()).allMatch(node -> status(node).divergences() == (node == victim ? 1 : 0));
         writing = false;
         Agreement.checkAtRest(cluster, cluster.nodes());
-    }
-
-    private static void expectOnlyDiffering(VerifyReport report, SimulatedNode victim) {
-        assertThat(report.outcome()).isEqualTo(Outcome.DIFFERS);
-        assertThat(report.nodes())
-                .filteredOn(node -> node.outcome() == Outcome.DIFFERS)
-                .extracting(VerifyReport.NodeResult::node)
-                .containsExactly(victim.name());
-    }
-
-    private void keepWriting() {
-        writing = true;
-        writeAgain();
-    }
-
-    private void writeAgain() {
-        if (writing) {
-            var _ = increment(db, "busy", MEMORY, DISK)
-                    .whenComplete((_, _) -> cluster.world().after(5 * MILLISECOND, this::writeAgain));
-        }
-    }
-
-    private SimulatedNode choose(Victim who) {
-        return switch (who) {
-            case FOLLOWER -> follower();
-            case LOCK_MANAGER -> cluster.awaitLeader();
-            case REPLICA -> replica;
-        };
-    }
-
-    private SimulatedNode follower() {
-        return cluster.nodesExcept(List.of(cluster.awaitLeader())).getFirst();
-    }
-
-    private Table table(String name) {
-        return cluster.awaitLeader().node().engine().stillMemory().schema().tables().stream()
-                .filter(table -> table.name().equals(name))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private static IntegrityStatus status(SimulatedNode node) {
-        return node.node().integrity().status();
-    }
-
-    private static void changeLastMemoryRow(SimulatedNode node, int tableId) {
-        MemoryTables tables = node.node().engine().stillMemory().tables();
-        StoredRow last = lastRow(tables.table(tableId));
-        tables.overwrite(
-                tables.store(node.node().engine().shutGate()).access(), tableId, last.key(), changed(last.value()));
-    }
-
-    /** An entry has no value of its own that could be changed, so this adds one for a row that does not exist. */
-    private static void addStrayEntry(SimulatedNode node, int indexId) {
-        MemoryTable index = node.node().engine().stillMemory().tables().table(indexId);
-        StoredRow last = lastRow(index);
-        index.put(new RowKey(Keys.successor(last.key())), last.value(), 0, last.value().length, new ByteSink());
-    }
-
-    private static StoredRow lastRow(MemoryTable table) {
-        List<StoredRow> rows = new ArrayList<>();
-        table.scan(
-                new byte[0],
-                null,
-                null,
-                (row, keyLength, valueLength) -> rows.add(new StoredRow(
-                        Arrays.copyOf(row, keyLength), Arrays.copyOfRange(row, keyLength, keyLength + valueLength))));
-        return rows.getLast();
-    }
-
-    private static Map.Entry<byte[], byte[]> lastDiskRow(SimulatedNode node, int tableId) {
-        return node.tableDisk().rows().lowerEntry(DiskKeys.tableStart(tableId + 1));
-    }
-
-    private static byte[] changed(byte[] value) {
-        byte[] changed = value.clone();
-        changed[changed.length - 1] ^= 1;
-        return changed;
     }
 }

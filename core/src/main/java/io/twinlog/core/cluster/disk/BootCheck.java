@@ -8,6 +8,7 @@ import io.twinlog.core.cluster.messages.Boots;
 import io.twinlog.core.cluster.messages.DiskReport;
 import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.core.cluster.messages.Sighting;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Position;
@@ -54,6 +55,9 @@ final class BootCheck {
     /** Why the disk must be an old copy, or null. A node that was out of reach at the start may tell much later. */
     @Nullable
     String exposure(Position last) {
+        if (rebuiltSinceOutvoted()) {
+            return "this seat's disk has been rebuilt since";
+        }
         long lastIndex = last.index();
         for (Peer peer : witnesses()) {
             if (!Witness.speaksFor(peer, Era.of(last.term()))) {
@@ -77,9 +81,22 @@ final class BootCheck {
 
     /** Whether a seat remembers that this disk's tables differed from a majority's. */
     boolean outvoted() {
-        return witnesses().stream()
-                .flatMap(peer -> peer.report().disk().sightings().stream())
-                .anyMatch(seen -> seen.outvoted() && concernsUs(seen));
+        return witnesses().stream().anyMatch(this::remembersVerdict);
+    }
+
+    /** Whether that verdict was carried out, so that this is a copy from some time before. Only level 5 can hold it in doubt. */
+    boolean rebuiltSinceOutvoted() {
+        return context.levels.current() >= FeatureLevel.RELEASE_0_6
+                && witnesses().stream()
+                        .filter(this::remembersVerdict)
+                        .map(peer -> peer.report().disk().configuration())
+                        .filter(voters -> !voters.contains(disk))
+                        .flatMap(voters -> voters.voters().stream())
+                        .anyMatch(voter -> voter.seat().equals(disk.seat()) && !voter.equals(Roster.dead(disk.seat())));
+    }
+
+    private boolean remembersVerdict(Peer peer) {
+        return peer.report().disk().sightings().stream().anyMatch(seen -> seen.outvoted() && concernsUs(seen));
     }
 
     private boolean concernsUs(Sighting seen) {

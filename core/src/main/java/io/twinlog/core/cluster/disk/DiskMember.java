@@ -22,6 +22,7 @@ public final class DiskMember {
     public final Group group;
     public final DiskTables tables;
     private final Context context;
+    private final DiskMachine machine;
     private final DiskLog log;
     private final Retention retention;
     private final long firstEpoch;
@@ -30,6 +31,7 @@ public final class DiskMember {
 
     DiskMember(Context context, DiskMachine machine, Member self, Charter charter, DiskImage image, Tally tally) {
         this.context = context;
+        this.machine = machine;
         this.firstEpoch = charter.firstEpoch();
         this.rebooted = tally.emptyAtStart();
         this.retention = new Retention(context);
@@ -39,6 +41,10 @@ public final class DiskMember {
         long appliedTerm = image.applied().position().term();
         Ballot ballot = image.ballot().term() < appliedTerm ? new Ballot(appliedTerm, null) : image.ballot();
         this.group = new Group(context, Group.DISK_EPOCH, self, ballot, entries, log);
+    }
+
+    boolean mayBeCopied() {
+        return machine.mayBeCopied();
     }
 
     public long applied() {

@@ -375,7 +375,7 @@ public final class DiskSide {
         witness.review(log.configuration());
         Identity own = Objects.requireNonNull(identity);
         String exposure = bootCheck.exposure(log.last());
-        if (member == null && !trust.forked() && bootCheck.outvoted()) {
+        if (member == null && !trust.forked() && bootCheck.outvoted() && !bootCheck.rebuiltSinceOutvoted()) {
             // A disk that was only barred could be put back to work, as an old copy is.
             giveUpKeepingFiles(OUTVOTED);
         } else if (trust.barred()) {
@@ -463,7 +463,14 @@ public final class DiskSide {
                     byte[] ballot = RaftCodec.encode(new Ballot(eraTerm, null));
                     context.ports.logStore().write(new WriteBatch().put(LogKeys.BALLOT, ballot), false, () -> {});
                 }
-                store(resumed.with(check.nextEra(trust.tally.highestBoot(resumed))), this::open);
+                Identity next = resumed.with(check.nextEra(trust.tally.highestBoot(resumed)));
+                Runnable goOn = () -> store(next, this::open);
+                if (check.outvoted()) {
+                    // Nothing shows whether the copy was made before its row went wrong.
+                    context.ports.tableStore().write(Provenance.markSuspect(), true, life.during(goOn));
+                } else {
+                    goOn.run();
+                }
             }
         }
     }

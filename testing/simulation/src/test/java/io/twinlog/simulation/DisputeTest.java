@@ -1,0 +1,261 @@
+package io.twinlog.simulation;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.simulation.Scripts.DISK;
+import static io.twinlog.simulation.Scripts.MEMORY;
+import static io.twinlog.simulation.Scripts.increment;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.integrity.VerifyReport;
+import io.twinlog.core.integrity.VerifyReport.Outcome;
+import io.twinlog.simulation.checks.Agreement;
+import io.twinlog.simulation.world.Disk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where no majority of independent witnesses says which rows are right, none is served or dropped. */
+class DisputeTest extends TamperedCluster {
+    private static final String LAST_ROW = "row999";
+    private static final String RIGHT = "x".repeat(200);
+    private static final String REFUSED = "refused";
+
+    @BeforeEach
+    @Override
+    void start() {
+        startWith(settings -> settings.with(SHORT_DISK_LOG));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"nothing", "each node in turn", "all nodes at once"})
+    void aTiedTableWaitsThroughRestartsUntilTheRightSeatIsNamed(String restarted) {
+        SimulatedNode right = tieTheDiskTable();
+        if (restarted.startsWith("all")) {
+            cluster.nodes().forEach(SimulatedNode::kill);
+            cluster.nodes().forEach(SimulatedNode::start);
+        } else if (restarted.startsWith("each")) {
+            cluster.nodes().forEach(this::restart);
+        }
+        cluster.awaitReady(cluster.nodes());
+
+        expectWait(DISK);
+        cluster.await(increment(db, "meanwhile", MEMORY));
+        trust(right);
+        expectRepair(DISK);
+        assertThat(right.tableDisk().kept()).isEmpty();
+        assertThat(seatsExcept(right)).allMatch(node -> node.tableDisk().kept().size() == 1);
+    }
+
+    @Test
+    void theOperatorsWordOutlivesTheLockManagerThatTookIt() {
+        SimulatedNode right = tieTheDiskTable();
+        trust(right);
+        restart(right);
+        expectRepair(DISK);
+    }
+
+    @Test
+    void aTieIsNotWonByLosingTheOtherSide() {
+        replaceDisk(tieTheDiskTable());
+        assertThat(cluster.verify().outcome()).isEqualTo(Outcome.DIFFERS);
+        expectWait(DISK);
+    }
+
+    @Test
+    void droppingATiedTableEndsTheWait() {
+        tieTheDiskTable();
+        cluster.await(db.tables().dropAsync(DISK));
+        awaitNoDoubt();
+        assertThat(cluster.verify().outcome()).isEqualTo(Outcome.SAME);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void afterACleanComparisonACopyIsAWitnessOfItsOwn(int seat) {
+        replaceDisk(follower());
+        assertThat(cluster.verify().outcome()).isEqualTo(Outcome.SAME);
+        cluster.runFor(SECOND);
+        cluster.nodes().forEach(this::restart);
+
+        SimulatedNode wrong = seatsExcept(replica).get(seat);
+        changeLastDiskRow(wrong);
+        expectOnlyDiffering(cluster.verify(), wrong);
+        expectRepair(DISK);
+    }
+
+    @Test
+    void twoSeatsThatAreWrongInDifferentTablesWithholdThemAndAreRebuiltInTurn() {
+        List<SimulatedNode> wrong = seatsExcept(cluster.awaitLeader());
+        changeLastDiskRow(wrong.getLast());
+        int index = table(DISK).indexes().getFirst().id();
+        wrong.getFirst().tableDisk().tamper(lastDiskRow(wrong.getFirst(), index).getKey(), null);
+        keepWriting();
+
+        cluster.verify();
+        expectRepair(DISK);
+    }
+
+    @Test
+    void aReplicaForgetsTheWrongRowThatItGotFromItsSource() {
+        restart(replica);
+        String source = replica.node().cluster().replicaSource();
+        changeLastDiskRow(seatsExcept(replica).stream()
+                .filter(seat -> seat.seat().address().equals(source))
+                .findFirst()
+                .orElseThrow());
+        assertThat(read(replica, DISK)).isNotIn(RIGHT, REFUSED);
+
+        cluster.verify();
+        expectRepair(DISK);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FOLLOWER", "LOCK_MANAGER"})
+    void aCopyOfTheMemoryTablesDoesNotBreakATie(Victim who) {
+        List<SimulatedNode> pair = List.of(follower(), cluster.awaitLeader());
+        SimulatedNode wrong = choose(who);
+        SimulatedNode absent = seatsExcept(pair.getLast()).getLast();
+        long epoch = db.epoch();
+        absent.kill();
+        changeLastMemoryRow(wrong, table(MEMORY).id());
+        keepWriting();
+        cluster.runFor(SECOND);
+        absent.start();
+        cluster.await("the tie is recorded", () -> status(absent).waitingFor().contains("--trust"));
+
+        restart(replica);
+        expectWait(MEMORY);
+        assertThat(cluster.nodes()).allMatch(node -> read(node, DISK).equals(RIGHT));
+        trust(pair.get(1 - pair.indexOf(wrong)));
+        expectRepair(MEMORY);
+        assertThat(db.epoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    void aWitnessThatReturnsEndsATieWithNoCommand() {
+        List<SimulatedNode> followers = seatsExcept(cluster.awaitLeader());
+        followers.getLast().kill();
+        changeLastDiskRow(followers.getFirst());
+        cluster.verify();
+        assertThat(read(followers.getFirst(), DISK)).isEqualTo(REFUSED);
+
+        followers.getLast().start();
+        expectRepair(DISK);
+    }
+
+    @Test
+    void aRestoredDiskThatHoldsTheWrongRowAgainNeverServesIt() {
+        List<SimulatedNode> restored = seatsExcept(cluster.awaitLeader());
+        changeLastDiskRow(restored.getFirst());
+        List<Runnable> snapshots = restored.stream().map(OldCopies::take).toList();
+        cluster.verify();
+        expectRepair(DISK);
+
+        restored.forEach(SimulatedNode::kill);
+        snapshots.forEach(Runnable::run);
+        restored.forEach(OldCopies::startRestored);
+        cluster.await("the disk is in doubt", this::isAnyInDoubt);
+        expectRepair(DISK);
+        assertThat(status(restored.getFirst()).divergences()).isOne();
+    }
+
+    /** Leaves a wrong seat and its copy against the right seat, which it returns. */
+    private SimulatedNode tieTheDiskTable() {
+        SimulatedNode right = cluster.awaitLeader();
+        changeLastDiskRow(seatsExcept(right).getFirst());
+        replaceDisk(seatsExcept(right).getLast());
+        assertThat(cluster.verify().outcome()).isEqualTo(Outcome.DIFFERS);
+        return right;
+    }
+
+    private void expectWait(String table) {
+        for (SimulatedNode node : cluster.nodes()) {
+            assertThat(read(node, table)).as("a read on %s", node).isEqualTo(REFUSED);
+            assertThat(status(node).waitingFor()).contains("table " + table + " waits", "verify --trust");
+            assertThat(status(node).disputed()).isTrue();
+            assertThat(status(node).divergences()).isZero();
+            assertThat(node.node().integrity().diskDoubt().isEmpty()).isEqualTo(table.equals(MEMORY));
+        }
+        assertThat(cluster.<String>await(increment(db.withTimeout(Duration.ofSeconds(1)), "new", table)
+                        .handle((_, error) -> String.valueOf(error))))
+                .contains("verify --trust");
+    }
+
+    /** No node gives the wrong row meanwhile, and all give the right one in the end. */
+    private void expectRepair(String table) {
+        long deadline = cluster.world().now() + 120 * SECOND;
+        do {
+            assertThat(cluster.world().now())
+                    .as("%s", cluster.nodes().stream().map(node -> status(node)).toList())
+                    .isLessThan(deadline);
+            cluster.nodes()
+                    .forEach(node ->
+                            assertThat(read(node, table)).as("on %s", node).isIn(RIGHT, REFUSED));
+            cluster.runFor(20 * MILLISECOND);
+        } while (isAnyInDoubt());
+        cluster.awaitReady(cluster.nodes());
+        assertThat(cluster.nodes()).allMatch(node -> read(node, table).equals(RIGHT));
+        assertThat(cluster.verify().outcome()).isEqualTo(Outcome.SAME);
+        writing = false;
+        Agreement.checkAtRest(cluster, cluster.nodes());
+    }
+
+    private boolean isAnyInDoubt() {
+        return cluster.nodes().stream()
+                .anyMatch(node -> !status(node).waitingFor().isEmpty());
+    }
+
+    private void awaitNoDoubt() {
+        cluster.await("no node is in doubt", () -> !isAnyInDoubt());
+        cluster.runFor(SECOND);
+    }
+
+    private String read(SimulatedNode node, String table) {
+        return cluster.await(db.onNode(node.seat().address())
+                .withTimeout(Duration.ofMillis(500))
+                .reads()
+                .getAsync(table, with("id", LAST_ROW))
+                .handle((row, error) -> error == null ? row.orElseThrow().getString("text") : REFUSED));
+    }
+
+    private void trust(SimulatedNode seat) {
+        SimulatedNode.Life judge = cluster.awaitLeader().life();
+        CompletableFuture<VerifyReport> report = new CompletableFuture<>();
+        judge.task().deliver(() -> judge.node().integrity().verifyTrusting(seat.name(), report::complete));
+        cluster.await(report);
+    }
+
+    private void changeLastDiskRow(SimulatedNode node) {
+        Map.Entry<byte[], byte[]> row = lastDiskRow(node, table(DISK).id());
+        node.tableDisk().tamper(row.getKey(), changed(row.getValue()));
+    }
+
+    private void replaceDisk(SimulatedNode node) {
+        node.kill();
+        node.disks().forEach(Disk::wipe);
+        startAgain(node);
+    }
+
+    private void restart(SimulatedNode node) {
+        node.kill();
+        startAgain(node);
+    }
+
+    private void startAgain(SimulatedNode node) {
+        node.start();
+        cluster.awaitReady(cluster.nodes());
+        cluster.runFor(SECOND);
+    }
+
+    private List<SimulatedNode> seatsExcept(SimulatedNode node) {
+        return cluster.nodesExcept(List.of(node, replica));
+    }
+}
