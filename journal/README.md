@@ -67,6 +67,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [Index entries that lie in their rows](derived-indexes.md)
 - [Finding the rows of a lease](lease-rosters.md)
 - [Changing a table online](changing-tables.md)
+- [Identities of tables and histories](identities.md)
 - [Rows that expire, and keyed requests](expiry-and-keys.md)
 - [Bounding memory by what is reserved](reserved-memory.md)
 - [A counted budget, and the rest of the 2 GB](counted-budget.md)

@@ -12,11 +12,10 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Under overload, followers fall behind and many calls are refused](f7-overload-pushes-followers-out.md) | Open |
 | [With a thousand clients in one process, calls end late](j8-a-thousand-clients-end-calls-late.md) | Open |
 | [A committed HTTP write is told "unknown" when its answer has no room](k11-http-answer-without-room.md) | Open |
-| [A late answer's names are not known if no node gives them](s9-late-names-that-no-node-gives.md) | Open |
+| [A late answer's names are not known if no node gives them](s9-late-names-that-no-node-gives.md) | Partly fixed |
 | [Below feature level 4, a wall clock that comes back ahead expires disk rows](t1-folders-of-0-4-have-no-time.md) | Open |
 | [A copy gives a wrong disk row a majority](a-copy-gives-a-wrong-row-a-majority.md) | Open |
 | [After a restore, a new Java client keeps to the seat that was left behind](a-new-client-keeps-to-the-seat-left-behind.md) | Open |
-| [A watch that is resumed across a reset misses the drop of its table](a-resumed-watch-misses-a-drop.md) | Open |
 | [A user that is deleted and inserted in one transaction keeps its roles](a-user-replaced-in-one-transaction.md) | Open |
 | [A node that returns alone names the seats of long ago](old-seats-after-a-kill.md) | Open |
 | [Old verdicts take the disks of a majority that was restored](old-verdicts-take-restored-disks.md) | Open |
@@ -35,7 +34,6 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A node that gets SIGTERM while it starts exits with 143](early-sigterm-exits-with-143.md) | Partly fixed |
 | [Epochs were used again after every machine booted from a snapshot](epochs-after-secret-snapshots.md) | An assumption |
 | [A move of a seat was done and not recorded](seat-move-is-not-recorded.md) | Partly fixed |
-| [Two histories from one snapshot gave their tables the same ids](two-histories-share-table-ids.md) | Partly fixed |
 | [At feature level 3, a node that missed its verdict served its wrong row](verdicts-are-missed-at-level-3.md) | Fixed |
 | [A crowd of devices kept a busy broker working for those that had given up](b1-a-crowd-outwaits-its-own-connects.md) | Fixed |
 | [Connected clients lost messages while Twinlog was down](b1-connected-clients-depend-on-twinlog.md) | Fixed |
@@ -331,6 +329,8 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [The users of a dropped table kept their roles](users-of-a-dropped-table-keep-their-roles.md) | Fixed |
 | [Transactions that waited to begin had no limit](waiting-transactions-have-no-limit.md) | Fixed |
 | [An answer differed from its version by a column that was added meanwhile](s9-a-column-is-added-during-a-call.md) | Fixed |
+| [A watch that was resumed across a reset missed the drop of its table](a-resumed-watch-misses-a-drop.md) | Fixed |
+| [Two histories from one snapshot gave their tables the same ids](two-histories-share-table-ids.md) | Fixed |
 | [A mirror's row threw `no_such_column` during a rename](a-mirrors-row-changes-its-names.md) | Fixed |
 | [A proxy repeated a write whose outcome was unknown](a-proxy-repeats-an-unknown-outcome.md) | Fixed |
 | [An authority that had left `ca.pem` stayed trusted](a-removed-authority-stays-trusted.md) | Fixed |

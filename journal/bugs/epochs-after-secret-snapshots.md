@@ -27,7 +27,7 @@
 
 **Why no small fix ends the rest.** The disks, clocks and messages are those of a power cut, so a node can only choose a number. It would have to be above every era that the lost history may have begun, so at least the time in milliseconds.
 A fast clock at an ordinary power cut would then outrank later restores, and one seat would outrank the cluster that grew from it. That moves the bug from a forgotten flag to faults that need no mistake.
-The wrong column alone could be ended without any order, if each program named its schema by a fingerprint and a client dropped a schema that a node disowns. That changes the protocol and would not help released clients. It was not tried.
+The wrong column needs no order, and is ended from feature level 5: a schema [names its history](../identities.md), and a client never reads rows by the schema of another (`TwoHistoriesTest`). That does not help clients of 0.5.0.
 
 **Limits.** The lost history can still be ahead if it began an era, which counts in milliseconds, if its epochs lasted under a second on average, or if both histories skip the most that is allowed, which is three years.
 No skip outranks every era and also stays below the next one. The clocks must not go back. The revision must be below the new epoch in both histories, which fails only if the schema changed more often than the epoch counts seconds.

@@ -1,10 +1,14 @@
-# A late answer's names are not known if no node gives them (open)
+# A late answer's names are not known if no node gives them
+
+**Partly fixed: no row gets wrong names at feature level 5, but one can still be unreadable.**
 
 - **Found by** an independent test of the core, and a review.
-- **How it shows.** An answer is lost while the schema changes, and comes later.
+- **How it showed.** An answer is lost while the schema changes, and comes later.
   - If the deadline passes before a node has given the former names, the row has the later ones, and so lacks a column that was dropped. If a name may have passed to another column, reading it throws.
   - At feature level 3, and across the start of an era, no node can give them. If two columns traded names before the commit and traded back after it, all unheard by the client, each value is read under the other's name.
-- **Cause.** An outcome is kept without its tables, and a table does not say when it last changed.
-- **Why it stays.** The look-up cannot go on, since a call ends by its deadline. Sending definitions with each late answer [was rejected](s9-a-lost-answer-is-unreadable.md). Nodes of 0.4.0 keep no former names, and an era's jump hides how many changes there were.
-  So the client sees the same two schemas as after harmless changes, and the only safe rule is to throw for all of those. That would break programs of 0.4.0, and every lost answer with rows in a new era.
-- **Test.** `ChangeTableTest`: `andThoughNoneDoesUntilItsDeadline` and `norIsOneAtFeatureLevelThree`, which are expected to fail. The case of an era is from the code alone.
+  - Seed 91000001261 of 0.5.0 could not read rows of tables that had never changed, because another table had changed often.
+- **Cause.** An outcome is kept without its tables, and a table did not say when it last changed.
+- **Fix.** Each table has a [revision](../identities.md), which is the version of its last change. An answer that is no older needs no look-up. For an older one the lock manager sends the former tables with the answer. Only if it does not know them does the client ask, and if no node tells, reading the row throws.
+- **Test.** `ChangeTableTest`: `andThoughNoneDoesUntilItsDeadline`, `norIsOneInANewEra`, and `aLostAnswerOfAnUnchangedTableIsReadWhateverTheNodesHaveForgotten`, which is the seed's case.
+- **Cost.** A row whose table did change, and that no node remembers, throws even if the change was harmless.
+- **What is left.** No store can remember every former definition, so such rows stay unreadable. Until the schema first changes at level 5 the client judges as before (`LateNameGuard`).
