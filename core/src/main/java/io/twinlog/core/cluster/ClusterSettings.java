@@ -123,9 +123,9 @@ public record ClusterSettings(
 
     public ClusterSettings {
         seats = Seat.checkedList(seats);
-        if (highestLevel < FeatureLevel.LOWEST || highestLevel > FeatureLevel.HIGHEST) {
+        if (highestLevel < FeatureLevel.LOWEST_LIVE || highestLevel > FeatureLevel.HIGHEST) {
             throw new IllegalArgumentException(
-                    "the feature level must be from " + FeatureLevel.LOWEST + " to " + FeatureLevel.HIGHEST);
+                    "the feature level must be from " + FeatureLevel.LOWEST_LIVE + " to " + FeatureLevel.HIGHEST);
         }
         if (replica == Seat.names(seats).contains(self.name())) {
             throw new IllegalArgumentException(

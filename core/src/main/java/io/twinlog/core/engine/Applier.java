@@ -153,8 +153,7 @@ final class Applier implements Backlog.Listener, AutoCloseable {
             MemoryCopy copy = new MemoryCopy(
                     memory(),
                     cursor,
-                    context.settings().copyPartBytes(),
-                    context.logs().featureLevel());
+                    context.settings().copyPartBytes());
             return () -> done.accept(new CopyPart(appliedIndex, copy.content(), copy.next()));
         };
         if (role instanceof Role.Leading leading) {

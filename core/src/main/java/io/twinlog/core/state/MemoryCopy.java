@@ -36,9 +36,9 @@ public final class MemoryCopy {
 
     /** Reads the rows at once, at the tail. Indexes are left out, because the joiner derives them from the rows. It
      * must not derive more than the builds have made so far, for which there may be no room. */
-    public MemoryCopy(MemoryState state, byte[] cursor, int partBytes, int featureLevel) {
+    public MemoryCopy(MemoryState state, byte[] cursor, int partBytes) {
         this.state = state;
-        this.listsLackedEntries = featureLevel >= FeatureLevel.RELEASE_0_5 && buildsMemoryIndex(state.schema());
+        this.listsLackedEntries =  buildsMemoryIndex(state.schema());
         this.first = cursor.length == 0;
         ByteSource in = new ByteSource(cursor);
         int fromTable = first ? 0 : in.readVarInt();

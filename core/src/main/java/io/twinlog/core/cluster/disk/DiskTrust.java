@@ -1,5 +1,6 @@
 package io.twinlog.core.cluster.disk;
 
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
@@ -223,7 +224,8 @@ public final class DiskTrust {
      * the term that it must store first.
      */
     long resume(BootCheck boot, RaftLog log, long term) {
-        leaveTheLostHistory(hear(boot, log), term);
+        beginEra(hear(boot, log), term);
+        Coverage.OLD_DISKS_ACCEPTED.mark();
         LOG.warn("Too few disks are current, so the cluster goes on from the newest. Any later commits are lost");
         bar = "";
         declaredOld = false;
@@ -231,14 +233,6 @@ public final class DiskTrust {
         return eraTerm;
     }
 
-    /** A leader of release 0.4 would serve in an epoch below an era, and its successor would then reset the memory tables. */
-    private void leaveTheLostHistory(Hearing hearing, long term) {
-        if (peers.allKnowEras()) {
-            beginEra(hearing, term);
-        } else {
-            context.skipEpochsBelow(Era.nextNumber(peers, tally));
-        }
-    }
 
     /** Disks that go on together share one era, so that the memory tables are reset once. */
     private void beginEra(Hearing hearing, long term) {
@@ -296,7 +290,7 @@ public final class DiskTrust {
                 && trust == Trust.SOUND
                 && !hearing.goesOnWithoutUs()
                 && !hearing.anyoneLed()) {
-            leaveTheLostHistory(hearing, raft.term());
+            beginEra(hearing, raft.term());
             raft.advanceTerm(eraTerm);
         }
         pardoned = open.restsOnOperatorsWord();

@@ -27,8 +27,6 @@ public final class Witness {
     private final Context context;
     private final Peers peers;
     private final Map<Member, Sighting> sightings = new TreeMap<>();
-    /** For each outvoted disk whose verdict is held back, the process that must not hear of it this way. */
-    private final Map<Member, Member> heldBack = new TreeMap<>();
 
     private Map<Member, Sighting> flushed = new TreeMap<>();
     private boolean changed;
@@ -108,20 +106,8 @@ public final class Witness {
         context.requestReview();
     }
 
-    /**
-     * A running node of release 0.4 would give up its disk for this, and keep the rows that it has cached from it. So its
-     * verdict waits for its next process.
-     */
     void noteOutvoted(String seat, long diskId) {
-        Member disk = new Member(seat, diskId);
-        Peer peer = seat.equals(context.name()) ? null : peers.get(seat);
-        if (peer == null
-                || peer.lastBeacon() == null
-                || peer.report().vouching().told()) {
-            noteOutvoted(disk);
-        } else {
-            heldBack.put(disk, peer.process());
-        }
+        noteOutvoted(new Member(seat, diskId));
     }
 
     /** The id of the peer's boot that is safely on our disk, or zero. */
@@ -149,7 +135,6 @@ public final class Witness {
             }
         }
         heard.forEach(this::see);
-        heard.forEach(this::releaseVerdict);
         if (sightings.size() > 2 * Seat.MAX_SEATS) {
             List<Member> running = heard.stream().map(Peer::disk).toList();
             sightings.keySet().removeIf(disk -> !voters.contains(disk) && !running.contains(disk));
@@ -159,13 +144,6 @@ public final class Witness {
         }
     }
 
-    private void releaseVerdict(Peer peer) {
-        Member running = heldBack.get(peer.disk());
-        if (running != null && !running.equals(peer.process())) {
-            heldBack.remove(peer.disk());
-            noteOutvoted(peer.disk());
-        }
-    }
 
     /** Whether a boot of the peer's disk was seen that the disk does not record. */
     boolean exposes(Peer peer) {

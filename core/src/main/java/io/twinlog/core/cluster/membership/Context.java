@@ -48,7 +48,6 @@ public final class Context {
     private boolean hasElected;
     private boolean reviewWanted = true;
     private long sentBytes;
-    private long lowestEpoch;
     private Pace sendingPace;
 
     public Context(ClusterSettings settings, Ports ports) {
@@ -115,14 +114,7 @@ public final class Context {
         return rosterSince;
     }
 
-    /** The lowest number for an epoch that this node begins. */
-    public long nextEpoch() {
-        return Math.max(roster.epoch().number() + 1, lowestEpoch);
-    }
 
-    public void skipEpochsBelow(long number) {
-        lowestEpoch = Math.max(lowestEpoch, number);
-    }
 
     /** That of this node's disk log. It outlasts a reopening of the disk, as the roster that came from there does. */
     public Lineage lineage() {

@@ -76,11 +76,6 @@ public final class Peers {
                 .toList();
     }
 
-    /** Whether this node, and every seat that answers, can follow the feature level that has eras. */
-    public boolean allKnowEras() {
-        return context.levels.highest() >= FeatureLevel.RELEASE_0_5
-                && present().stream().allMatch(peer -> peer.highestLevel() >= FeatureLevel.RELEASE_0_5);
-    }
 
     /** When a cut heals, the seats are heard again one by one. Meanwhile silence says nothing about the rest. */
     public boolean mayBeHealing() {

@@ -282,12 +282,11 @@ final class Steward {
     private void beginEra(DiskMember disk) {
         long first = Era.firstNumber(disk.group.raft.term());
         Roster next = afterReset(disk.tables.header().roster(), first, CAUSE_OF_AN_ERA);
-        if (next != null && context.levels.current() >= FeatureLevel.RELEASE_0_5) {
+        if (next != null ) {
             long revision =
                     Math.max(first, Math.max(next.revision(), context.roster().revision() + 1));
             propose(disk, DiskTables.firstRosterOfEra(next.atRevision(revision)));
-        } else if (next != null && !peers.allKnowEras()) {
-            amend(disk, next);
+        
         }
     }
 
@@ -317,7 +316,7 @@ final class Steward {
         if (!roster.hasMajority(seat -> !voterOf(seat).equals(Roster.dead(seat)))) {
             return null;
         }
-        long number = Math.max(context.nextEpoch(), lowestEpoch);
+        long number = Math.max(context.roster().epoch().number() + 1, lowestEpoch);
         Coverage.EPOCH_PROPOSED.mark();
         LOG.info("Proposing epoch {}, because {}", number, cause);
         Configuration voters = new Configuration(votersOf(roster.seats()), votersOf(roster.outgoing()));

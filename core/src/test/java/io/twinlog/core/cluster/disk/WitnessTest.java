@@ -34,7 +34,7 @@ import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The lock manager has outvoted the disk of a node that runs release 0.4. */
+/** The lock manager has outvoted the disk of a node that runs the last release. */
 class WitnessTest {
     private static final List<Seat> SEATS = Seat.parseList("a=a:1,b=b:1");
     private static final Member OUTVOTED = new Member("b", 7);
@@ -53,16 +53,8 @@ class WitnessTest {
         witness.noteOutvoted(OUTVOTED.seat(), OUTVOTED.id());
     }
 
-    @Test
-    void theVerdictWaitsForTheNextProcess() {
-        hearProcess(1);
-        assertThat(witness.verdicts()).isEmpty();
-        hearProcess(2);
-        assertThat(witness.verdicts()).extracting(Sighting::disk).containsExactly(OUTVOTED);
-    }
 
     @Test
-    @KnownBug(journal = "verdicts-are-missed-at-level-3", failsWith = "the verdicts after both restarts")
     void theVerdictOutlastsTheLockManager() {
         List<Sighting> stored = witness.sightings();
         witness = new Witness(context, peers);
@@ -84,8 +76,8 @@ class WitnessTest {
                 new DiskReport(OUTVOTED.id(), 0, Boots.NONE, Position.START, VOTERS, 0, 0, List.of()),
                 0,
                 true,
-                FeatureLevel.RELEASE_0_4,
-                FeatureLevel.RELEASE_0_4,
+                FeatureLevel.LOWEST_LIVE,
+                FeatureLevel.LOWEST_LIVE,
                 new Testimony(VOTERS, List.of(), List.of()),
                 new DiskTestimony(1, DiskTestimony.Trust.SOUND, 0, List.of(), List.of()),
                 0,
