@@ -1,5 +1,6 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.state.CallId;
 import io.twinlog.core.state.ClientRecord;
@@ -59,9 +60,11 @@ final class Resends implements ResentCall.Judge {
         if (diskCommits.redirect(id, caller)) {
             LOG.debug("A resent call is still committing");
         } else if (inMemory != null) {
+            Coverage.RESEND_FOUND_IN_MEMORY.mark();
             LOG.debug("A resent call had committed in memory");
             replay(caller, call, new Reply.Done(id.sequence(), epoch, inMemory.position(), inMemory.result()));
         } else if (onDisk != null) {
+            Coverage.RESEND_FOUND_ON_DISK.mark();
             LOG.debug("A resent call had committed on disk");
             long position = onDisk.position() != 0
                     ? onDisk.position()
@@ -113,6 +116,7 @@ final class Resends implements ResentCall.Judge {
                                 .droppedMemoryTableAfter(
                                         firstSent.diskPosition(),
                                         context.memory().schema()))) {
+            Coverage.RESEND_ERASED.mark();
             LOG.debug("A resent call was erased");
             throw ErrorCode.ERASED.failure(
                     "the memory tables were reset while the request was on its way; nothing of it is left");

@@ -1,7 +1,6 @@
 package io.twinlog.core.state;
 
 import io.twinlog.core.commit.Gate;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Index;
@@ -38,7 +37,7 @@ public final class MemoryCopy {
      * must not derive more than the builds have made so far, for which there may be no room. */
     public MemoryCopy(MemoryState state, byte[] cursor, int partBytes) {
         this.state = state;
-        this.listsLackedEntries =  buildsMemoryIndex(state.schema());
+        this.listsLackedEntries = buildsMemoryIndex(state.schema());
         this.first = cursor.length == 0;
         ByteSource in = new ByteSource(cursor);
         int fromTable = first ? 0 : in.readVarInt();

@@ -13,10 +13,10 @@ import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.ClusterSettings.Sizes;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.NodeSettings;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.Lane;
 import io.twinlog.simulation.world.Disk;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,7 +42,8 @@ class CatchUpTest {
 
             assertThat(cluster.await(uncommitted).epoch()).isEqualTo(1);
             assertThat(cluster.await(count(db, "a", MEMORY))).isEqualTo(301);
-            assertThat(cluster.world().trace().counts()).containsKey("Copying the memory tables from {}");
+            assertThat(cluster.world().trace().count(Coverage.MEMORY_COPY_BEGUN))
+                    .isPositive();
         }
     }
 
@@ -58,14 +59,15 @@ class CatchUpTest {
             }
             cluster.runFor(SECOND);
             cluster.heal();
-            Map<String, Integer> logged = cluster.world().trace().counts();
-            assertThat(cluster.world().runUntil(() -> logged.containsKey("Copying the memory tables from {}"), SECOND))
+            assertThat(cluster.world()
+                            .runUntil(() -> cluster.world().trace().count(Coverage.MEMORY_COPY_BEGUN) > 0, SECOND))
                     .isTrue();
             leader.life().peers().setBlocked(Lane.BULK, true);
             followers.getLast().kill();
             followers.getLast().start();
             cluster.runFor(3 * SECOND);
-            assertThat(logged).doesNotContainKey("Copied the memory tables in {} ms");
+            assertThat(cluster.world().trace().count(Coverage.MEMORY_COPY_ENDED))
+                    .isZero();
             leader.life().peers().setBlocked(Lane.BULK, false);
 
             cluster.awaitReady(cluster.nodes());

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.simulation.world.Disk;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -152,7 +153,7 @@ class OldDiskTest {
         cluster.runFor(5 * SECOND);
         assertThat(status(old).awaitedSeats()).isEqualTo(names(knowing));
         assertThat(status(old).waitingFor()).contains("Bringing back n6, n7, n8, n9", "loses nothing unless");
-        assertThat(cluster.world().trace().counts().keySet()).anyMatch(line -> line.contains("The cluster waits"));
+        assertThat(cluster.world().trace().count(Coverage.CLUSTER_WAITS)).isPositive();
 
         all.subList(5, 8).forEach(SimulatedNode::start);
         cluster.runFor(5 * SECOND);

@@ -12,6 +12,7 @@ import io.twinlog.core.cluster.ClusterSettings.Sizes;
 import io.twinlog.core.cluster.ForeignFolderException;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.NodeSettings;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.Disk;
 import java.util.List;
@@ -396,8 +397,7 @@ class OldMachinesTest {
 
         cluster.awaitReady(cluster.nodes());
 
-        assertThat(cluster.world().trace().counts().keySet())
-                .noneMatch(line -> line.contains("goes on from the newest"));
+        assertThat(cluster.world().trace().count(Coverage.OLD_DISKS_ACCEPTED)).isZero();
         assertThat(read("a", MEMORY)).isEqualTo(2);
     }
 

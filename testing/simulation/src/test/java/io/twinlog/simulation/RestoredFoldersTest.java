@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.simulation.checks.Agreement;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -22,7 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operator's word for restored folders ends the wait where a majority is left, and otherwise changes nothing. */
 class RestoredFoldersTest {
-    private static final String GOES_ON = "goes on from the newest";
 
     private SimulatedCluster cluster;
     private Twinlog db;
@@ -62,11 +62,12 @@ class RestoredFoldersTest {
         cluster.isolate(lost);
         OldCopies.startRestored(old);
         cluster.runFor(5 * SECOND);
-        cluster.world().trace().listen((_, line) -> {
-            if (line.contains(GOES_ON)) {
-                all.subList(1, 3).forEach(other -> cluster.network().cut(old.host(), other.host()));
-            }
-        });
+        cluster.world()
+                .trace()
+                .onMark(
+                        Coverage.OLD_DISKS_ACCEPTED,
+                        () -> all.subList(1, 3)
+                                .forEach(other -> cluster.network().cut(old.host(), other.host())));
         assertThat(cluster.await(cluster.declareLost(old, lost)).underWay()).isTrue();
         assertThat(erasBegun()).isOne();
         old.cutPower();
@@ -215,9 +216,7 @@ class RestoredFoldersTest {
     }
 
     private long erasBegun() {
-        return cluster.world().trace().counts().keySet().stream()
-                .filter(line -> line.contains(GOES_ON))
-                .count();
+        return cluster.world().trace().count(Coverage.OLD_DISKS_ACCEPTED);
     }
 
     private void expectCounts(long onDisk, long inMemory) {

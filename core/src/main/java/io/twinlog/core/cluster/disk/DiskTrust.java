@@ -1,12 +1,12 @@
 package io.twinlog.core.cluster.disk;
 
-import io.twinlog.core.port.Coverage;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.DiskTestimony;
 import io.twinlog.core.cluster.messages.DiskTestimony.Trust;
 import io.twinlog.core.cluster.messages.Report;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.WriteBatch;
 import io.twinlog.raft.Member;
@@ -232,7 +232,6 @@ public final class DiskTrust {
         tally.forget();
         return eraTerm;
     }
-
 
     /** Disks that go on together share one era, so that the memory tables are reset once. */
     private void beginEra(Hearing hearing, long term) {

@@ -1,6 +1,7 @@
 package io.twinlog.core.cluster.disk;
 
 import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Position;
 import io.twinlog.raft.Raft;
@@ -78,6 +79,7 @@ final class Doubt {
             // beyond the fence.
             fence = Math.max(raft.term(), hearing.highestTerm()) + 1;
             spentTerm = fence;
+            Coverage.DISK_TERM_FENCED.mark();
             LOG.info("Not every seat can vouch for this node's disk, so the disk log moves on to term {}", fence);
         }
         if (fence != 0) {

@@ -144,7 +144,6 @@ public final class Witness {
         }
     }
 
-
     /** Whether a boot of the peer's disk was seen that the disk does not record. */
     boolean exposes(Peer peer) {
         Sighting known = sightings.get(peer.disk());

@@ -114,8 +114,6 @@ public final class Context {
         return rosterSince;
     }
 
-
-
     /** That of this node's disk log. It outlasts a reopening of the disk, as the roster that came from there does. */
     public Lineage lineage() {
         return lineage;

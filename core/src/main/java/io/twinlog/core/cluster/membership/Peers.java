@@ -2,7 +2,6 @@ package io.twinlog.core.cluster.membership;
 
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.cluster.messages.Roster;
-import io.twinlog.core.port.FeatureLevel;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -75,7 +74,6 @@ public final class Peers {
                 .filter(peer -> peer.heard() && peer.inOurCluster())
                 .toList();
     }
-
 
     /** When a cut heals, the seats are heard again one by one. Meanwhile silence says nothing about the rest. */
     public boolean mayBeHealing() {

@@ -36,6 +36,7 @@ import io.twinlog.core.cluster.messages.Report;
 import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.core.cluster.messages.Standing;
 import io.twinlog.core.cluster.messages.Testimony;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Configuration;
@@ -391,6 +392,7 @@ final class SeatedNode implements Participant {
                 : Stream.concat(view.awaitedSeats().stream(), disk.oldMajority().stream())
                         .toList();
         if (!awaited.isEmpty() && !awaited.equals(loggedWait)) {
+            Coverage.CLUSTER_WAITS.mark();
             LOG.warn("The cluster waits: {}", view.waitingFor());
         }
         loggedWait = awaited;

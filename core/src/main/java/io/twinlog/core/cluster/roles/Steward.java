@@ -19,7 +19,6 @@ import io.twinlog.core.cluster.messages.PeerMessage.OrderReply;
 import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.core.cluster.messages.Standing;
 import io.twinlog.core.port.Coverage;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
@@ -282,11 +281,10 @@ final class Steward {
     private void beginEra(DiskMember disk) {
         long first = Era.firstNumber(disk.group.raft.term());
         Roster next = afterReset(disk.tables.header().roster(), first, CAUSE_OF_AN_ERA);
-        if (next != null ) {
+        if (next != null) {
             long revision =
                     Math.max(first, Math.max(next.revision(), context.roster().revision() + 1));
             propose(disk, DiskTables.firstRosterOfEra(next.atRevision(revision)));
-        
         }
     }
 

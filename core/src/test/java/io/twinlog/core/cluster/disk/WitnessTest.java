@@ -2,7 +2,6 @@ package io.twinlog.core.cluster.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.cluster.membership.Context;
@@ -52,7 +51,6 @@ class WitnessTest {
         hearProcess(1);
         witness.noteOutvoted(OUTVOTED.seat(), OUTVOTED.id());
     }
-
 
     @Test
     void theVerdictOutlastsTheLockManager() {

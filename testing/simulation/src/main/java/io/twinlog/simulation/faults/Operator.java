@@ -11,6 +11,7 @@ import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.Disk;
+import io.twinlog.simulation.world.SeedCoverage;
 import io.twinlog.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,6 +121,7 @@ public final class Operator {
         if (allowed && !old.contains(node)) {
             old.add(node);
             if (old.size() > 1) {
+                world.trace().mark(SeedCoverage.SEVERAL_OLD_DISKS);
                 world.trace().note("* several disks are old copies");
             }
         }
@@ -173,6 +175,9 @@ public final class Operator {
         heldDown.addAll(dead);
         var _ = cluster.declareLost(dice.pick(awake), dead)
                 .thenAccept(result -> world.after(0, () -> {
+                    if (result.done()) {
+                        world.trace().mark(SeedCoverage.SEATS_DECLARED_LOST);
+                    }
                     world.trace()
                             .note(
                                     result.done()
@@ -219,6 +224,7 @@ public final class Operator {
         }
         node.cutPower();
         boolean withDisk = dice.nextBoolean();
+        world.trace().mark(SeedCoverage.NODE_MOVED);
         world.trace().note("* {} moves to another address, {} its disk", node, withDisk ? "with" : "without");
         if (!withDisk) {
             node.disks().forEach(Disk::wipe);

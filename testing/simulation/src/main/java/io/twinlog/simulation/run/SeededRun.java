@@ -31,7 +31,6 @@ import io.twinlog.workload.WorkloadSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -41,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class SeededRun {
     /**
      * @param failure null if every check passed
-     * @param reached how often each kind of line was logged
+     * @param reached the kinds of line that were logged
      */
     public record Verdict(
             long seed,
@@ -49,7 +48,8 @@ public final class SeededRun {
             long fingerprint,
             long simulatedNanos,
             long transactions,
-            Map<String, Integer> reached) {}
+            Set<String> reached,
+            Set<Enum<?>> marks) {}
 
     private final World world;
     private final Dice dice;
@@ -132,7 +132,8 @@ public final class SeededRun {
                 world.fingerprint(),
                 world.now(),
                 run.history.transactions().size(),
-                trace.counts());
+                trace.patterns(),
+                trace.marks());
     }
 
     private List<Twinlog> connectClients() {

@@ -112,7 +112,7 @@ public final class SimulateCommand implements Callable<Integer> {
         finished++;
         simulatedNanos += verdict.simulatedNanos();
         transactions += verdict.transactions();
-        verdict.reached().keySet().forEach(pattern -> reached.merge(pattern, 1L, Long::sum));
+        verdict.reached().forEach(pattern -> reached.merge(pattern, 1L, Long::sum));
         if (failure != null) {
             failed++;
             out.printf(

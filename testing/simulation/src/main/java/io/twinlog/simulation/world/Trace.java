@@ -26,6 +26,7 @@ public final class Trace {
 
     private final Map<String, Integer> counts = new HashMap<>();
     private final Map<Enum<?>, Integer> marks = new HashMap<>();
+    private final Map<Enum<?>, Runnable> actions = new HashMap<>();
     private final @Nullable PrintStream out;
     private BiConsumer<String, String> listener = (_, _) -> {};
     private long time;
@@ -85,6 +86,12 @@ public final class Trace {
     /** Takes a node's {@link Coverage} mark, or one of the simulator's own. */
     public void mark(Enum<?> mark) {
         marks.merge(mark, 1, Integer::sum);
+        actions.getOrDefault(mark, () -> {}).run();
+    }
+
+    /** The action runs within the node, at the very place of the mark. */
+    public void onMark(Coverage mark, Runnable action) {
+        actions.put(mark, action);
     }
 
     public int count(Coverage mark) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.OrderResult;
+import io.twinlog.core.port.Coverage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,7 @@ class EpochTest {
             all.awaitReady(List.of(node));
         }
         expectEpoch(1);
-        assertThat(all.logged("Copied the memory tables")).isEqualTo(9);
+        assertThat(all.world.trace().count(Coverage.MEMORY_COPY_ENDED)).isEqualTo(9);
     }
 
     @Test

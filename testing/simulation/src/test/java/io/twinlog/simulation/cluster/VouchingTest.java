@@ -4,6 +4,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.core.port.Coverage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,7 +77,7 @@ class VouchingTest {
 
         all.await("it takes part", () -> rebooted.cluster.status().disk().term() != 0, 20 * SECOND);
 
-        assertThat(all.logged("moves on to term")).isEqualTo(1);
+        assertThat(all.world.trace().count(Coverage.DISK_TERM_FENCED)).isEqualTo(1);
     }
 
     @Test
@@ -102,7 +103,7 @@ class VouchingTest {
     void anEraThatBeginsBeforeTheFirstEpochResetsNothing() {
         ToyCluster all = new ToyCluster(1, 3);
         all.nodes.forEach(ToyNode::start);
-        all.world.runUntil(() -> all.logged("Proposing epoch") > 0, 5 * SECOND);
+        all.world.runUntil(() -> all.world.trace().count(Coverage.EPOCH_PROPOSED) > 0, 5 * SECOND);
         all.nodes.forEach(ToyNode::cutPower);
         List<ToyNode> left = all.nodes.subList(0, 2);
         left.forEach(ToyNode::start);
@@ -111,7 +112,7 @@ class VouchingTest {
         all.expectAgreement(left);
 
         assertThat(left.getFirst().epoch()).isGreaterThan(1_000_000);
-        assertThat(all.logged("Proposing epoch")).isEqualTo(2);
+        assertThat(all.world.trace().count(Coverage.EPOCH_PROPOSED)).isEqualTo(2);
     }
 
     @Test

@@ -2,7 +2,9 @@ package io.twinlog.simulation.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.registry.Loss;
 import io.twinlog.simulation.run.SeededRun.Verdict;
+import io.twinlog.simulation.world.SeedCoverage;
 import io.twinlog.simulation.world.Trace;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -13,20 +15,15 @@ import org.junit.jupiter.api.Test;
 class FeatureSeedsTest {
     @Test
     void noClientIdStaysLiveTwiceAndNoRightfulDeviceIsDropped() {
-        assertPassAndReach(
-                SeededRun::hasBrokers,
-                "* a device is dropped as DISPLACED",
-                "* a device is dropped as CLOSED",
-                "* a device's rows are put back");
+        assertPassAndReach(SeededRun::hasBrokers, Loss.DISPLACED, Loss.CLOSED, SeedCoverage.DEVICE_RESTORED);
     }
 
     @Test
     void noRowExpiresEarlyAndNoKeyedRequestRunsTwice() {
-        assertPassAndReach(
-                SeededRun::hasExpiry, "* a row has expired", "* a keyed request gets its first answer again");
+        assertPassAndReach(SeededRun::hasExpiry, SeedCoverage.ROW_EXPIRED, SeedCoverage.KEYED_ANSWER_REPEATED);
     }
 
-    private static void assertPassAndReach(LongPredicate kind, String... lines) {
+    private static void assertPassAndReach(LongPredicate kind, Enum<?>... marks) {
         List<Verdict> verdicts = LongStream.iterate(1000, seed -> seed + 1)
                 .filter(kind)
                 .limit(Integer.getInteger("feature.seeds", 30))
@@ -39,7 +36,7 @@ class FeatureSeedsTest {
                 .filteredOn(verdict -> verdict.failure() != null)
                 .map(verdict -> "seed " + verdict.seed() + ": " + verdict.failure())
                 .isEmpty();
-        assertThat(verdicts.stream().flatMap(verdict -> verdict.reached().keySet().stream()))
-                .contains(lines);
+        assertThat(verdicts.stream().flatMap(verdict -> verdict.marks().stream()))
+                .contains(marks);
     }
 }

@@ -2,7 +2,9 @@ package io.twinlog.simulation.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.port.Coverage;
 import io.twinlog.simulation.run.SeededRun.Verdict;
+import io.twinlog.simulation.world.SeedCoverage;
 import io.twinlog.simulation.world.Trace;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -13,26 +15,25 @@ import org.junit.jupiter.api.Test;
 class SeedsTest {
     private static final int SEEDS = 400;
 
-    /** Log lines of rare paths. Seeds that no longer reach one have stopped testing it. */
-    private static final List<String> RARE_PATHS = List.of(
-            "A resent call had committed in memory",
-            "A resent call had committed on disk",
-            "A resent call was erased",
-            "Copying the memory tables",
-            "The entries that a fetch needs have left",
-            "Fetching the disk tables",
-            "A checkpoint's source failed",
-            "Replacing an uncommitted tail",
-            "This node's disk gives up its vote",
-            "A write to the disk failed",
-            "{} hands the lead to",
-            "The seats are now",
-            "* {} is upgraded",
-            "* several disks are old copies",
-            "* the memory tables are full",
-            "* {} moves to another address",
-            "* the clocks of {} and a client drift",
-            "* the declaration took effect");
+    /** Seeds that no longer reach one of these have stopped testing it. */
+    private static final List<Enum<?>> RARE_PATHS = List.of(
+            Coverage.RESEND_FOUND_IN_MEMORY,
+            Coverage.RESEND_FOUND_ON_DISK,
+            Coverage.RESEND_ERASED,
+            Coverage.MEMORY_COPY_BEGUN,
+            Coverage.FETCH_FELL_OUT_OF_WINDOW,
+            Coverage.DISK_COPY_BEGUN,
+            Coverage.DISK_COPY_SOURCE_FAILED,
+            Coverage.DISK_TAIL_REPLACED,
+            Coverage.DISK_WRITE_FAILED,
+            Coverage.LEAD_HANDED_OVER,
+            Coverage.SEATS_CHANGE_ENDED,
+            SeedCoverage.NODE_UPGRADED,
+            SeedCoverage.SEVERAL_OLD_DISKS,
+            SeedCoverage.MEMORY_TABLES_FULL,
+            SeedCoverage.NODE_MOVED,
+            SeedCoverage.CLOCKS_DRIFT,
+            SeedCoverage.SEATS_DECLARED_LOST);
 
     @Test
     void fixedSeedsKeepEveryPromiseAndReachTheRarePaths() {
@@ -45,11 +46,12 @@ class SeedsTest {
                 throw new AssertionError("see: twinlog simulate --replay " + verdict.seed(), verdict.failure());
             }
         }
-        List<String> reached = verdicts.stream()
-                .flatMap(verdict -> verdict.reached().keySet().stream())
-                .distinct()
-                .toList();
-        assertThat(RARE_PATHS).allSatisfy(path -> assertThat(reached).anyMatch(line -> line.startsWith(path)));
+        assertThat(verdicts.stream()
+                        .flatMap(verdict -> verdict.marks().stream())
+                        .distinct())
+                .containsAll(RARE_PATHS);
+        assertThat(verdicts.stream().flatMap(verdict -> verdict.reached().stream()))
+                .anyMatch(line -> line.contains("gives up its vote"));
     }
 
     @Test
