@@ -15,6 +15,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [Checkpoints of the disk tables](checkpoints.md)
 - [The feature level](feature-level.md)
 - [Finding divergence](divergence.md)
+- [Disputes: what happens when no majority can be trusted](disputes.md)
 
 ## Failovers and the log's flow
 

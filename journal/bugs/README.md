@@ -14,11 +14,9 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A committed HTTP write is told "unknown" when its answer has no room](k11-http-answer-without-room.md) | Open |
 | [A late answer's names are not known if no node gives them](s9-late-names-that-no-node-gives.md) | Partly fixed |
 | [Below feature level 4, a wall clock that comes back ahead expires disk rows](t1-folders-of-0-4-have-no-time.md) | Open |
-| [A copy gives a wrong disk row a majority](a-copy-gives-a-wrong-row-a-majority.md) | Open |
 | [After a restore, a new Java client keeps to the seat that was left behind](a-new-client-keeps-to-the-seat-left-behind.md) | Open |
 | [A user that is deleted and inserted in one transaction keeps its roles](a-user-replaced-in-one-transaction.md) | Open |
 | [A node that returns alone names the seats of long ago](old-seats-after-a-kill.md) | Open |
-| [Old verdicts take the disks of a majority that was restored](old-verdicts-take-restored-disks.md) | Open |
 | [A seat that missed a change back on 0.4.0 never rejoins after an era](seats-that-changed-back-on-0-4.md) | Open |
 | [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | Partly fixed |
 | [One fast clock made the next era lower](h3-one-fast-clock-lowers-the-next-era.md) | Partly fixed |
@@ -78,6 +76,10 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A full disk filled the heap over many failovers](d5-full-disk-fills-the-heap.md) | Fixed |
 | [A long log filled the heap at each start](d5-long-log-fills-the-heap.md) | Fixed |
 | [recover missed damage in the head of the log](d6-recover-misses-a-bad-identity.md) | Fixed |
+| [A copy gave a wrong row a majority](a-copy-gives-a-wrong-row-a-majority.md) | Fixed |
+| [Old verdicts took the disks of a majority that was restored](old-verdicts-take-restored-disks.md) | Fixed |
+| [backup could lack acknowledged commits, or hold rows that were in doubt](backup-trusts-a-deposed-lock-manager.md) | Fixed |
+| [recover reported success and dropped commits that it could read](recover-drops-readable-commits.md) | Fixed |
 | [recover passed over a whole log](d6-recover-passes-over-a-log.md) | Fixed |
 | [A folder that was emptied under its node was then refused](d7-emptied-folder-is-refused.md) | Fixed |
 | [An emptied folder that kept `lost+found` was then refused](d7-emptied-volume-is-refused.md) | Fixed |
