@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import io.twinlog.cli.operate.CredentialsCommand;
 import io.twinlog.client.Twinlog;
 import io.twinlog.command.Progress;
 import io.twinlog.core.cluster.Seat;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -33,11 +35,14 @@ final class SeatsCommand {
     private static final Duration EARLIER_CHANGE_LIMIT = Duration.ofSeconds(10);
 
     abstract static class Order extends ClientCommand {
-        int await(CompletableFuture<AdminActions.Ordered> order) {
+        static AdminActions.Ordered await(CompletableFuture<AdminActions.Ordered> order) {
             try (Progress _ = new Progress(() -> "waiting for the cluster; 'twinlog status' shows each seat")) {
-                AdminActions.Ordered done = order.join();
-                return report(Records.json(done), done.message());
+                return order.join();
             }
+        }
+
+        int report(AdminActions.Ordered done) {
+            return report(Records.json(done), done.message());
         }
 
         int change(Twinlog db, List<String> leaving, List<String> joining) {
@@ -56,7 +61,7 @@ final class SeatsCommand {
                             "the seat " + seat.name() + " exists at another address; 'seats replace' moves it");
                 }
             }
-            return await(operator.editSeats(status, gone, seats.values(), staying));
+            return report(await(operator.editSeats(status, gone, seats.values(), staying)));
         }
 
         private static NodeStatus settledStatus(Operator operator) {
@@ -121,9 +126,20 @@ final class SeatsCommand {
         @Parameters(arity = "1..*", split = ",", paramLabel = "NAME")
         List<String> names = List.of();
 
+        @Option(
+                names = "--confirm-credentials",
+                description = "Then run 'credentials confirm', which needs the root token. If a waiting disk is an old"
+                        + " copy, revoked tokens may work again.")
+        boolean confirmCredentials;
+
         @Override
-        int run(Twinlog db) {
-            return await(new Operator(db).declareLost(Json.text(Records.json(Map.of("seats", names)))));
+        int run(Twinlog db) throws InterruptedException {
+            AdminActions.Ordered done =
+                    await(new Operator(db).declareLost(Json.text(Records.json(Map.of("seats", names)))));
+            if (confirmCredentials) {
+                new CredentialsCommand().confirm(options);
+            }
+            return report(done);
         }
     }
 }

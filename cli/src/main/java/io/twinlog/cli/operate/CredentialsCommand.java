@@ -141,7 +141,7 @@ public final class CredentialsCommand {
     @Command(
             description =
                     "Let the credentials that a restore or old disks brought back work again. First revoke any that should not.")
-    void confirm(@Mixin ClientOptions client) throws InterruptedException {
+    public void confirm(@Mixin ClientOptions client) throws InterruptedException {
         change(client, null, tx -> oldTokens(tx, "").forEach(mark -> tx.delete(TABLE, mark)), () -> {});
     }
 

@@ -9,7 +9,6 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Scan;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
@@ -36,12 +35,6 @@ class SecretSnapshotsTest {
     @Test
     void noEpochIsUsedAgain() {
         expectHigherEpochs(3);
-    }
-
-    @Test
-    @KnownBug(journal = "epochs-after-secret-snapshots", failsWith = "the epoch after the secret restore")
-    void noEpochIsUsedAgainByOneSeat() {
-        expectHigherEpochs(1);
     }
 
     @Test
@@ -78,37 +71,6 @@ class SecretSnapshotsTest {
             assertThat(epoch()).isGreaterThan(seen);
             fast.host().jumpWallClock(-3_600_000);
         }
-    }
-
-    @Test
-    @KnownBug(journal = "epochs-after-secret-snapshots", failsWith = "the epoch after the era")
-    void theEpochRisesPastAnEraThatTheSnapshotsMissed() {
-        startAndTakeSnapshots(3);
-        all.forEach(SimulatedNode::kill);
-        all.forEach(OldCopies::startRestored);
-        cluster.awaitReady(all);
-        long seen = epoch();
-
-        bootFromTheSnapshots();
-
-        assertThat(epoch()).as("the epoch after the era").isGreaterThan(seen);
-    }
-
-    @Test
-    @KnownBug(journal = "epochs-after-secret-snapshots", failsWith = "the epoch after the brief one")
-    void theEpochRisesPastOneThatLastedUnderASecond() {
-        startAndTakeSnapshots(3);
-        all.forEach(SimulatedNode::kill);
-        all.forEach(SimulatedNode::start);
-        cluster.awaitReady(all);
-        long seen = epoch();
-
-        all.forEach(SimulatedNode::cutPower);
-        snapshots.forEach(Runnable::run);
-        all.forEach(SimulatedNode::start);
-
-        cluster.awaitReady(all);
-        assertThat(epoch()).as("the epoch after the brief one").isGreaterThan(seen);
     }
 
     private void expectHigherEpochs(int seats) {

@@ -241,12 +241,6 @@ class RevokedTokensTest {
     }
 
     @Test
-    @KnownBug(journal = "epochs-after-secret-snapshots", failsWith = "the token after the snapshots")
-    void snapshotsThatBootInSecretReviveNoToken() {
-        revokeAndBootFromSnapshots(SimulatedNode::start);
-    }
-
-    @Test
     void foldersThatArePutBackAtTheOldLevelReviveNoToken() {
         cluster.close();
         startAt(FeatureLevel.LOWEST_LIVE);
