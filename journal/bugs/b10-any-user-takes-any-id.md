@@ -1,11 +1,8 @@
-# Any user can take another's client ID, and keys are not salted (open)
+# Any user could take another's client ID, and keys were not salted
 
-An independent test with real brokers noted both. Neither breaks a promise: MQTT gives an ID to whoever asks last, and the manual asks for long random keys. An interceptor can tie IDs to users, since it is asked before the ID is taken.
-
-**Why neither can be fixed for the users that exist.** No code was tried, since each rule fails on paper.
-
-- No row says whose an ID is. A device that has moved to a new user sends the same CONNECT as a stranger, and 0.4.0 promises it the ID. A rule that keeps a live ID for its first user breaks that, and lets a stranger that comes first lock the device out for good, where today the device takes its ID back.
-- Refusing only users with no roles breaks brokers whose security is off, and devices that connect only to be listed. It stops no user that has any role. The fix is a table of IDs' owners, which is a new feature that operators would have to fill.
-- Operators compute `keyHash` themselves, and the plugin only reads it. Brokers of 0.4.0 compare it with the plain SHA-256, so a row that was rewritten would lock its user out of them, and a broker's token may not write it. A second, salted form would leave every stored user as it is.
-
-**Tests.** `ClusteredBrokersTest.aUserWithNoRightsCannotTakeAnothersId` and `LoginsTest.aKeysHashIsSalted`, which are expected to fail.
+- **Found by** an independent test with real brokers.
+- **How it showed.** A user with no roles connected with the ID of another user's device, which was dropped. Two users with one key had the same `keyHash`, and a right hash in capitals was refused.
+- **Cause.** The row of an ID did not say whose it was. The hash was compared as text inside the admission's transaction, which has no room for a salt.
+- **Fix.** The row names its user. Only that user displaces it, or one whose `clientIds` match the ID. The broker checks passwords itself, against PBKDF2 or the former SHA-256, and makes only the first. The [design](../broker-users.md) covers resets and slow hashes.
+- **Cost.** A device that moves to a new user waits until its old connection has gone, and a stranger that comes first keeps a device out. A pattern on the device's user ends both. Stored unsalted hashes stay so until they are replaced.
+- **Test.** `ClusteredBrokersTest.aUserWithNoRightsCannotTakeAnothersId`, and `UserRulesTest.anIdWhoseRowIsMissingDoesNotGoToAnotherUserOfItsBroker` and `aPasswordIsRotatedWithoutDroppingADevice`, failed without the fix. `RegistryUsersTest` has the resets, and `PasswordsTest` the hashes.

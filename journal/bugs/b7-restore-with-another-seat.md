@@ -12,6 +12,9 @@
 
 **Cost.** If strangers hold most seats' addresses for 20 s and the old cluster then returns, watches have ended that would have gone on.
 
-**Still open, and a broker cannot decide it.** Take a restore that keeps only n1's address, and an outage in which n2 and n3 are out of the broker's reach while n1's machine runs a trial restore of the same backup. The broker gets the same bytes in both, for any length of time, even if restored nodes named the cluster of their backup. In the first it should move. In the second it must not: it would drop its devices, and give out IDs in a cluster that the other brokers do not use. With no address kept it hears nothing at all.
+## Why a broker cannot decide the rest
 
-So it waits, and now says for what. A real broker logged, with its first refusal, that n1 belongs to another cluster and that the other two refuse connections. `aWatchOutlastsAnyOutageWhileStrangersAreAMinority` is the second case, and `aWatchHearsOfARestoreThatKeptOneSeat`, which is expected to fail, the first.
+Take a restore that keeps only n1's address, and an outage in which n2 and n3 are out of the broker's reach while n1's machine runs a trial restore of the same backup. The broker gets the same bytes in both, for any length of time, even if restored nodes named the cluster of their backup. In the first it should move. In the second it must not: it would drop its devices, and give out IDs in a cluster that the other brokers do not use. With no address kept it hears nothing at all.
+
+So it waits, and now says for what. A real broker logged, with its first refusal, that n1 belongs to another cluster and that the other two refuse connections. The missing fact is what the operator meant, who gives it by restarting the broker with the new addresses. So this is an [assumption](../../docs/guarantees.md#assumptions).
+`aWatchOutlastsAnyOutageWhileStrangersAreAMinority` tests the second case. A test of the first had the same steps and the opposite assertion, so it could never pass, and was deleted.
