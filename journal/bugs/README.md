@@ -4,7 +4,6 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 
 | bug | state |
 | --- | --- |
-| [Any user can take another's client ID, and keys are not salted](b10-any-user-takes-any-id.md) | Open |
 | [On small machines, faults that come close together make calls late](f1-faults-close-together-make-calls-late.md) | Open |
 | [One run of churn paused all commits for a second](f3-one-pause-of-a-second.md) | Open |
 | [The default memory holds 1,175 MiB of tables, and not 1,250](f4-less-room-for-tables.md) | Open |
@@ -15,10 +14,9 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A late answer's names are not known if no node gives them](s9-late-names-that-no-node-gives.md) | Partly fixed |
 | [Below feature level 4, a wall clock that comes back ahead expires disk rows](t1-folders-of-0-4-have-no-time.md) | Open |
 | [After a restore, a new Java client keeps to the seat that was left behind](a-new-client-keeps-to-the-seat-left-behind.md) | Open |
-| [A user that is deleted and inserted in one transaction keeps its roles](a-user-replaced-in-one-transaction.md) | Open |
 | [A node that returns alone names the seats of long ago](old-seats-after-a-kill.md) | Open |
 | [A seat that missed a change back on 0.4.0 never rejoins after an era](seats-that-changed-back-on-0-4.md) | Open |
-| [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | Partly fixed |
+| [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | An assumption |
 | [One fast clock made the next era lower](h3-one-fast-clock-lowers-the-next-era.md) | Partly fixed |
 | [One slow clock made versions fall after a restore](h3-one-slow-clock-after-a-restore.md) | Partly fixed |
 | [Two histories shared their terms and revisions](h4-two-histories-share-their-counters.md) | Fixed |
@@ -279,6 +277,11 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Without epoll, a CONNECT whose socket had closed evicted the device's next connection](c4-closed-connect-evicts-without-epoll.md) | Fixed |
 | [A colocated backup made a broker drop its devices in an outage](c5-colocated-backup-drops-devices.md) | Fixed |
 | [Clients past a user's limit on sessions evicted the owners of their IDs](c6-session-limit-evicts-owners.md) | Fixed |
+| [A user that was deleted, disabled or demoted went on receiving and publishing](a-deleted-user-keeps-receiving.md) | Fixed |
+| [A user that was deleted and inserted in one transaction kept its roles](a-user-replaced-in-one-transaction.md) | Fixed |
+| [A deleted user's key still logged in on a CORE acceptor](a-deleted-key-passes-a-core-login.md) | Fixed |
+| [Any user could take another's client ID, and keys were not salted](b10-any-user-takes-any-id.md) | Fixed |
+| [Other login modules overruled Twinlog's](other-login-modules-overrule-twinlog.md) | Fixed |
 | [A deleted user's connection got the roles of a later user of that name](c8-deleted-user-gets-a-later-users-roles.md) | Fixed |
 | [A disabled user was let in over STOMP for up to a second](c9-disabled-user-is-let-in-for-a-second.md) | Fixed |
 | [`certs` signed with the key of another authority](certs-signs-with-the-wrong-key.md) | Fixed |

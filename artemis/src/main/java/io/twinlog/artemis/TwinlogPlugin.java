@@ -68,7 +68,8 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     @Override
     public void registered(ActiveMQServer server) {
         if (server.getVersion().getMajorVersion() == 2 && server.getVersion().getMinorVersion() < 58) {
-            throw new IllegalStateException("the Twinlog plugin needs Artemis 2.58, not " + server.getVersion().getFullVersion()
+            throw new IllegalStateException("the Twinlog plugin needs Artemis 2.58, not "
+                    + server.getVersion().getFullVersion()
                     + ", on which any device passes the login that brokers use among themselves");
         }
         LoginModuleOrder.check(server);
