@@ -291,7 +291,8 @@ final class Database implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        if (reclaimer != null) {
+        // A second call, after one that failed, must not touch a freed handle.
+        if (reclaimer != null && rocks.isOwningHandle()) {
             reclaimer.close();
         }
         snapshots.forEach(this::release);

@@ -22,6 +22,9 @@ final class DatabaseSlot {
 
     private boolean openedOnce;
     private @Nullable Database database;
+    /** Kept until it has closed. A full heap can cut that short, and the folder would stay locked. */
+    private @Nullable Database closing;
+
     private volatile @Nullable IOException failure;
 
     /** After one failure all later uses fail alike, so that no write can follow a lost one. */
@@ -60,10 +63,13 @@ final class DatabaseSlot {
         }
         openedOnce = true;
         try {
-            Database old = database;
-            database = null;
-            if (old != null) {
-                old.close();
+            if (database != null) {
+                closing = database;
+                database = null;
+            }
+            if (closing != null) {
+                closing.close();
+                closing = null;
             }
             database = opener.open();
             failure = null;
