@@ -83,7 +83,9 @@ class HttpWireTest {
             requests.append(post("Host: localhost", """
                     {"steps": [{"op": "put", "table": "t", "row": {"id": "a", "n": %d}}]}""".formatted(n)));
         }
-        assertThat(all("\"n\":(\\d+)", exchange(requests.toString())))
+        String responses = exchange(requests.toString());
+        assertThat(all("(\"error\":[^}]*)", responses)).isEmpty();
+        assertThat(all("\"n\":(\\d+)", responses))
                 .isEqualTo(IntStream.range(0, 200).mapToObj(Integer::toString).toList());
     }
 
