@@ -54,6 +54,8 @@
   </dependencies>
 
   <properties>
+    <!-- The crowds fill the machine and its disk, and they fail if a starved node hands over the lead. -->
+    <test.forks>1</test.forks>
     <package.format>tar.gz</package.format>
   </properties>
 
@@ -65,13 +67,6 @@
       </resource>
     </resources>
     <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- The crowds fill the machine and its disk, and they fail if a starved node hands over the lead. -->
-          <forkCount>1</forkCount>
-        </configuration>
-      </plugin>
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <version>3.8.0</version>
