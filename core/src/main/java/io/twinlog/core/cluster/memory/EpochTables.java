@@ -110,9 +110,18 @@ public final class EpochTables {
      */
     void readCopy(byte[] cursor, Consumer<CopyPart> done) {
         long readAt = applied;
-        givesCopyUntil = context.now() + context.pace.patience();
+        noteCopy();
         machine.readCopy(
                 cursor, part -> done.accept(new CopyPart(Math.max(readAt, part.index()), part.content(), part.next())));
+    }
+
+    /** Has the window keep large entries for a while, for a node that is taking a copy. */
+    void noteCopy() {
+        givesCopyUntil = context.now() + context.pace.patience();
+    }
+
+    boolean isLarge(Entry entry) {
+        return entry.payload() != null && window.isLarge(entry.payload());
     }
 
     void apply(Entry entry) {

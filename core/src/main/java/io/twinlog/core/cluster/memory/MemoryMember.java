@@ -77,6 +77,10 @@ public final class MemoryMember {
         // A long backlog is applied a batch at a time, so that heartbeats are answered in between.
         for (long bytes = 0; tables.applied() < log.commitIndex() && bytes < batchBytes; ) {
             Entry entry = log.entry(tables.applied() + 1);
+            if (tables.isLarge(entry) && isASeatJoining()) {
+                // Wherever its copy comes from, it then gets the next entries from the leader.
+                tables.noteCopy();
+            }
             tables.apply(entry);
             bytes += entry.sizeInBytes();
             if (entry.configuration() != null) {
@@ -86,6 +90,10 @@ public final class MemoryMember {
         raft.trim(tables.applied(), batchBytes);
         group.noteApplied(tables.applied());
         return tables.applied() < log.commitIndex() || storage.holdsAcknowledgement() ? 0 : group.deadline();
+    }
+
+    private boolean isASeatJoining() {
+        return peers.present().stream().anyMatch(peer -> !peer.standing().memoryCaughtUp());
     }
 
     private boolean congested() {

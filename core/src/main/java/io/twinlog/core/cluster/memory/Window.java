@@ -22,8 +22,12 @@ final class Window implements AutoCloseable {
         ring.resize(bytes);
     }
 
+    boolean isLarge(byte[] payload) {
+        return payload.length > ring.capacityBytes() / 2;
+    }
+
     void append(long index, byte[] payload, boolean givesCopy) {
-        boolean goesBeside = givesCopy && payload.length > ring.capacityBytes() / 2;
+        boolean goesBeside = givesCopy && isLarge(payload);
         if (beside != null && (goesBeside || !givesCopy)) {
             beside = null;
             droppedBeside = besideIndex;
