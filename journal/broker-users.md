@@ -21,6 +21,8 @@ Artemis caches what it has allowed by the user's name, so any connection can use
 The admission's transaction no longer checks the user, since it cannot hash. A change that overlaps a CONNECT counts as having come just after it.
 
 With a real broker and one node, MQTT, STOMP and AMQP connections closed 29 to 41 ms after the write was sent. When 2,000 users were deleted, the last of their connections closed after 0.22 to 0.45 s.
+12,000 devices with a user each got into two brokers in 6, 8 and 11 s, against 28, 20 and 25 s before this change, in alternate runs on eight shared cores. Which part gives that was not looked into.
+In one more run, with three other clusters and their brokers on those cores, only 1,947 were in after 45 s.
 
 ## What a cut-off broker cannot do
 

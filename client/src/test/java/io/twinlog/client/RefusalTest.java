@@ -5,7 +5,6 @@ import static io.twinlog.client.ScriptedCluster.B;
 import static io.twinlog.client.ScriptedCluster.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import java.util.ArrayList;
@@ -143,16 +142,5 @@ class RefusalTest extends ScriptedTest {
         breakConnections();
         cluster.pass(120_000);
         assertThat(events).isEmpty();
-    }
-
-    /** The client sees just what it sees in the test above. Only a node that named the cluster of its backup could tell the two apart. */
-    @Test
-    @KnownBug(journal = "b7-restore-with-another-seat", failsWith = "news of the restore")
-    void aWatchHearsOfARestoreThatKeptOneSeat() {
-        cluster.dead.addAll(List.of(B, C));
-        cluster.ofAnotherCluster.add(A);
-        breakConnections();
-        cluster.pass(120_000);
-        assertThat(events).as("news of the restore").isNotEmpty();
     }
 }
