@@ -38,6 +38,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The seats differ in a table, and no majority says which is right. Bring back any absent seat, or run `twinlog verify --trust SEAT`.
+      - alert: TwinlogClockUnconfirmed
+        expr: max(twinlog_clock_unconfirmed) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: Disk rows do not expire. Check the wall clocks, and run `twinlog clock confirm`.
       - alert: TwinlogSeatDown
         expr: twinlog_seat_up == 0 and on (instance) twinlog_lock_manager == 1
         for: 5m

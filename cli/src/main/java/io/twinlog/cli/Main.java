@@ -66,6 +66,7 @@ public final class Main {
         all.put("locks", () -> new CommandLine(new LocksCommand()));
         all.put("export", () -> new CommandLine(new ExportCommand()));
         all.put("import", () -> new CommandLine(new ImportCommand()));
+        all.put("clock", () -> new CommandLine(new ClockCommand()));
         all.put("seats", () -> new CommandLine(new SeatsCommand()));
 
         // Measuring one.

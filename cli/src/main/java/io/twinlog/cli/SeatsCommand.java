@@ -2,6 +2,7 @@ package io.twinlog.cli;
 
 import io.twinlog.cli.operate.CredentialsCommand;
 import io.twinlog.client.Twinlog;
+import io.twinlog.command.EpochAboveOption;
 import io.twinlog.command.Progress;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.launcher.Waiting;
@@ -18,7 +19,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -47,10 +50,11 @@ final class SeatsCommand {
 
         int change(Twinlog db, List<String> leaving, List<String> joining) {
             Operator operator = new Operator(db);
-            NodeStatus status = settledStatus(operator);
+            List<Seat> joiners = joining.isEmpty() ? List.of() : Seat.parseList(String.join(",", joining));
+            NodeStatus status = settledStatus(operator, leaving.equals(Seat.names(joiners)));
             Map<String, Seat> seats = new LinkedHashMap<>();
             status.seats().forEach(seat -> seats.put(seat.name(), new Seat(seat.name(), seat.address())));
-            List<Seat> joiners = joining.isEmpty() ? List.of() : Seat.parseList(String.join(",", joining));
+
             List<String> gone =
                     leaving.stream().filter(name -> !seats.containsKey(name)).toList();
             leaving.forEach(seats::remove);
@@ -64,13 +68,14 @@ final class SeatsCommand {
             return report(await(operator.editSeats(status, gone, seats.values(), staying)));
         }
 
-        private static NodeStatus settledStatus(Operator operator) {
+        /** @param isMove a cluster that waits for a seat has no lock manager until it knows where that seat has gone */
+        private static NodeStatus settledStatus(Operator operator, boolean isMove) {
+            Supplier<NodeStatus> ask = () -> operator.lockManagerStatus()
+                    .exceptionallyCompose(none -> isMove ? operator.status() : CompletableFuture.failedFuture(none))
+                    .join();
             AtomicReference<NodeStatus> status = new AtomicReference<>();
             if (!Waiting.until(
-                    () -> status.updateAndGet(_ -> operator.lockManagerStatus().join())
-                            .outgoingSeats()
-                            .isEmpty(),
-                    EARLIER_CHANGE_LIMIT)) {
+                    () -> status.updateAndGet(_ -> ask.get()).outgoingSeats().isEmpty(), EARLIER_CHANGE_LIMIT)) {
                 throw ErrorCode.UNAVAILABLE.failure("the seats are still changing");
             }
             return Objects.requireNonNull(status.get());
@@ -123,6 +128,9 @@ final class SeatsCommand {
                 "If a waiting disk is an old copy, commits that only those seats hold are lost."
             })
     static final class Lost extends Order {
+        @Mixin
+        private EpochAboveOption epochAbove = new EpochAboveOption();
+
         @Parameters(arity = "1..*", split = ",", paramLabel = "NAME")
         List<String> names = List.of();
 
@@ -134,8 +142,10 @@ final class SeatsCommand {
 
         @Override
         int run(Twinlog db) throws InterruptedException {
-            AdminActions.Ordered done =
-                    await(new Operator(db).declareLost(Json.text(Records.json(Map.of("seats", names)))));
+            Map<String, Object> order = epochAbove.value() == 0
+                    ? Map.of("seats", names)
+                    : Map.of("seats", names, "epochAbove", epochAbove.value());
+            AdminActions.Ordered done = await(new Operator(db).declareLost(Json.text(Records.json(order))));
             if (confirmCredentials) {
                 new CredentialsCommand().confirm(options);
             }

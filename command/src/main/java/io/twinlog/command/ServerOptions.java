@@ -8,6 +8,7 @@ import io.twinlog.server.transport.WorkerThreads;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags of {@code twinlog server}. */
@@ -107,6 +108,9 @@ final class ServerOptions {
                     "The data folder is an old copy of this node's. It is rebuilt from the others. If most are old, the newest wins.")
     private boolean diskRestored;
 
+    @Mixin
+    private EpochAboveOption epochAbove = new EpochAboveOption();
+
     @Option(
             names = "--trust-disks",
             description =
@@ -155,6 +159,7 @@ final class ServerOptions {
                 .rootHash(rootHash)
                 .insecure(insecure)
                 .diskRestored(diskRestored)
+                .epochAbove(epochAbove.value())
                 .trustDisks(trustDisks)
                 .silenceMs(silenceMs)
                 .lostAfterSilenceMs(lostAfterSilenceMs)

@@ -71,6 +71,10 @@ final class SettingsFile implements IParameterPreprocessor {
             throw new IllegalArgumentException("disk-restored is for one start, and here it would bar a current disk at"
                     + " the next. Remove the line, and give --disk-restored on the command line");
         }
+        if (line.name().equals("epoch-above")) {
+            throw new IllegalArgumentException(
+                    "epoch-above holds for one start. Remove the line, and give --epoch-above on the command line");
+        }
         if (line.name().equals("data")) {
             checkFolder(line, file);
         }

@@ -1,10 +1,12 @@
 package io.twinlog.cli.operate;
 
+import io.twinlog.command.EpochAboveOption;
 import io.twinlog.server.storage.Restore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -29,9 +31,13 @@ public final class RecoverCommand implements Callable<Integer> {
             description = "Your word that the old cluster will never run again. There is no way back.")
     boolean accepted;
 
+    @Mixin
+    private EpochAboveOption epochAbove = new EpochAboveOption();
+
     @Override
     public Integer call() throws IOException {
-        Restore.fromSurvivor(data).forEach(spec.commandLine().getOut()::println);
+        Restore.fromSurvivor(data, epochAbove.value())
+                .forEach(spec.commandLine().getOut()::println);
         spec.commandLine()
                 .getOut()
                 .println(

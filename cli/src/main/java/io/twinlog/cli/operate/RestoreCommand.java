@@ -1,5 +1,6 @@
 package io.twinlog.cli.operate;
 
+import io.twinlog.command.EpochAboveOption;
 import io.twinlog.command.Progress;
 import io.twinlog.server.security.CredentialRows;
 import io.twinlog.server.storage.Restore;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -30,6 +32,9 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--data", paramLabel = "DIR", required = true, description = "The data folder to fill.")
     private Path data = Path.of("");
 
+    @Mixin
+    private EpochAboveOption epochAbove = new EpochAboveOption();
+
     @Override
     public Integer call() throws IOException {
         long size = Files.size(backup);
@@ -38,7 +43,7 @@ public final class RestoreCommand implements Callable<Integer> {
         try (Progress _ = new Progress(() -> read.get() < size
                 ? "read %,d of %,d MiB".formatted(read.get() >> 20, size >> 20)
                 : "checking the tables")) {
-            hasCredentials = Restore.fromBackup(backup, data, read::set);
+            hasCredentials = Restore.fromBackup(backup, data, epochAbove.value(), read::set);
         }
         spec.commandLine().getOut().println("Restored " + data + ". Do the same for every seat, then start them all.");
         if (hasCredentials) {

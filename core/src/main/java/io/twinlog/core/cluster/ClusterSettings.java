@@ -11,6 +11,7 @@ import java.util.List;
  * @param seats whom to found a cluster with, or to ask for it. Once there is a cluster, its own list decides who sits.
  * @param replica whether this is a read replica, which has no seat, no vote and nothing on disk
  * @param diskRestored the operator's word that this disk is an old copy, so that it must give up its vote and rejoin
+ * @param epochAbove the operator's word that no higher epoch has been used, or zero
  * @param trustDisks whether a restarted disk that no seat in reach exposes counts at once, so that any majority of intact
  *     disks recovers unattended. It is off because a disk that is put back in secret can then lose commits. Turn it on
  *     where no disk is ever put back without {@code diskRestored}. See {@code journal/restarted-disks.md}.
@@ -21,6 +22,7 @@ public record ClusterSettings(
         List<Seat> seats,
         boolean replica,
         boolean diskRestored,
+        long epochAbove,
         boolean trustDisks,
         Timing timing,
         Loss loss,
@@ -146,6 +148,7 @@ public record ClusterSettings(
                 seats,
                 false,
                 false,
+                0,
                 false,
                 Timing.DEFAULT,
                 Loss.DEFAULT,
@@ -160,6 +163,7 @@ public record ClusterSettings(
                 seats,
                 true,
                 false,
+                0,
                 false,
                 Timing.DEFAULT,
                 Loss.DEFAULT,
@@ -174,40 +178,56 @@ public record ClusterSettings(
 
     public ClusterSettings withDiskRestored(boolean restored) {
         return new ClusterSettings(
-                self, seats, replica, restored, trustDisks, timing, loss, sizes, links, highestLevel);
+                self, seats, replica, restored, epochAbove, trustDisks, timing, loss, sizes, links, highestLevel);
+    }
+
+    public ClusterSettings withEpochAbove(long bound) {
+        return new ClusterSettings(
+                self, seats, replica, diskRestored, bound, trustDisks, timing, loss, sizes, links, highestLevel);
     }
 
     public ClusterSettings withTrustDisks(boolean trusted) {
         return new ClusterSettings(
-                self, seats, replica, diskRestored, trusted, timing, loss, sizes, links, highestLevel);
+                self, seats, replica, diskRestored, epochAbove, trusted, timing, loss, sizes, links, highestLevel);
     }
 
     public ClusterSettings with(Timing changed) {
         return new ClusterSettings(
-                self, seats, replica, diskRestored, trustDisks, changed, loss, sizes, links, highestLevel);
+                self, seats, replica, diskRestored, epochAbove, trustDisks, changed, loss, sizes, links, highestLevel);
     }
 
     public ClusterSettings with(Loss changed) {
         return new ClusterSettings(
-                self, seats, replica, diskRestored, trustDisks, timing, changed, sizes, links, highestLevel);
+                self,
+                seats,
+                replica,
+                diskRestored,
+                epochAbove,
+                trustDisks,
+                timing,
+                changed,
+                sizes,
+                links,
+                highestLevel);
     }
 
     public ClusterSettings with(Sizes changed) {
         return new ClusterSettings(
-                self, seats, replica, diskRestored, trustDisks, timing, loss, changed, links, highestLevel);
+                self, seats, replica, diskRestored, epochAbove, trustDisks, timing, loss, changed, links, highestLevel);
     }
 
     public ClusterSettings with(Links changed) {
         return new ClusterSettings(
-                self, seats, replica, diskRestored, trustDisks, timing, loss, sizes, changed, highestLevel);
+                self, seats, replica, diskRestored, epochAbove, trustDisks, timing, loss, sizes, changed, highestLevel);
     }
 
     public ClusterSettings withSeats(List<Seat> changed) {
         return new ClusterSettings(
-                self, changed, replica, diskRestored, trustDisks, timing, loss, sizes, links, highestLevel);
+                self, changed, replica, diskRestored, epochAbove, trustDisks, timing, loss, sizes, links, highestLevel);
     }
 
     public ClusterSettings withHighestLevel(int level) {
-        return new ClusterSettings(self, seats, replica, diskRestored, trustDisks, timing, loss, sizes, links, level);
+        return new ClusterSettings(
+                self, seats, replica, diskRestored, epochAbove, trustDisks, timing, loss, sizes, links, level);
     }
 }

@@ -4,6 +4,7 @@ import io.twinlog.core.callers.Budget;
 import io.twinlog.core.locks.Lock;
 import io.twinlog.core.manager.EngineContext;
 import io.twinlog.core.manager.LockManager;
+import io.twinlog.core.manager.TimeKeeper;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.MemoryTables;
 import io.twinlog.core.state.TableRef;
@@ -59,6 +60,16 @@ public final class Inspector {
                 watches.historyBytes(),
                 budget.use(),
                 context.counters().totals());
+    }
+
+    /** Whether disk rows stay past their deadlines until {@link #confirmClock}. */
+    public boolean clockUnconfirmed() {
+        return TimeKeeper.awaitsConfirmation(context);
+    }
+
+    /** See {@link TimeKeeper#confirm}. False unless this node is the lock manager. */
+    public boolean confirmClock() {
+        return manager != null && manager.time().confirm();
     }
 
     /** Empty unless this node is the lock manager. */

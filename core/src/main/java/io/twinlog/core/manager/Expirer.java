@@ -7,8 +7,6 @@ import io.twinlog.core.transactions.ExpireRows;
 import io.twinlog.core.transactions.SchemaChanges;
 import io.twinlog.core.worker.OwnCalls;
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.protocol.KeyedRequests;
-import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Table;
 import java.util.HashMap;
 import java.util.Map;
@@ -56,7 +54,7 @@ final class Expirer {
         if (!changingSchema && !awaiting.isEmpty()) {
             noteTime();
             time.store();
-            setClockLead(awaiting.iterator().next());
+            letRowsExpire(awaiting.iterator().next());
         }
         if (clock.tables().isEmpty()) {
             return Long.MAX_VALUE;
@@ -81,32 +79,16 @@ final class Expirer {
     }
 
     private void tend(Table table) {
-        if (time.isKeptInSchema()
-                && !changingSchema
-                && Math.abs(table.clockLeadMillis() - clockLeadMillis()) > TimeKeeper.TOLERANCE_MILLIS) {
-            setClockLead(table.id());
-        }
-        if (!isSpared(table)) {
+        if (!time.spares(table)) {
             sweeps.computeIfAbsent(
                             table.id(), _ -> new ExpirySweep(table, ownCalls, () -> clock.nowMillis() - MARGIN_MILLIS))
                     .tend();
         }
     }
 
-    /** Below feature level 4 a wall clock may have moved the time on at a reset, and the records of keyed requests must not depend on those. */
-    private boolean isSpared(Table table) {
-        return table.name().equals(KeyedRequests.ON_DISK.name())
-                && clock.nowMillis() - clock.startMillis() < Limits.REQUEST_KEY_TTL_MS;
-    }
-
-    private long clockLeadMillis() {
-        return clock.nowMillis() - context.clock().wallMillis();
-    }
-
-    /** The schema outlives a reset, so the next epoch's time goes on from this one's even if the wall clock has been set. */
-    private void setClockLead(int tableId) {
+    private void letRowsExpire(int tableId) {
         changingSchema = true;
-        ownCalls.run(SchemaChanges.letRowsExpire(tableId, clockLeadMillis()), _ -> {
+        ownCalls.run(SchemaChanges.letRowsExpire(tableId, time.leadInSchema()), _ -> {
             changingSchema = false;
             context.memory().awaitingExpiry().remove(tableId);
         });

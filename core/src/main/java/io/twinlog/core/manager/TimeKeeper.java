@@ -1,12 +1,14 @@
 package io.twinlog.core.manager;
 
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.state.DiskCommand;
 import io.twinlog.core.state.ExpiryClock;
 import io.twinlog.core.state.StoredTime;
 import io.twinlog.core.state.StoredTime.Witness;
 import io.twinlog.core.state.TableRef;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.KeyedRequests;
+import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Table;
 import java.util.List;
 import java.util.OptionalLong;
@@ -17,8 +19,15 @@ import org.slf4j.Logger;
 /**
  * Starts the cluster's time on a new lock manager, and keeps it on disk for as long as disk rows can expire. After a reset it goes on
  * from what was stored, and counts the time between only by a machine that has stayed up. Wall clocks cannot tell an outage from their own error.
+ *
+ * <p>Release 0.4 stored deadlines and no time, so only wall clocks can start the time for its data. Disk rows then stay until an
+ * operator has confirmed those clocks.
  */
-final class TimeKeeper {
+public final class TimeKeeper {
+    public static final String AWAITING_CONFIRMATION =
+            "disk rows do not expire, because release 0.4 stored no time with them."
+                    + " Check the seats' wall clocks, and run: twinlog clock confirm";
+
     private static final Logger LOG = NodeLog.of(TimeKeeper.class);
 
     /** What is stored of the clocks may make rows early by this much before it is corrected. */
@@ -26,6 +35,9 @@ final class TimeKeeper {
 
     /** It may make them late by more, since slow answers would otherwise have it corrected all the time. */
     private static final long LATE_TOLERANCE_MILLIS = 1000;
+
+    /** A time that is further ahead of the wall clocks cannot be confirmed by them. */
+    private static final long MOST_AHEAD_MILLIS = 1000;
 
     private static final long STORE_MILLIS = 10_000;
     private static final long ASK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -39,6 +51,7 @@ final class TimeKeeper {
     private final SeatClocks seats;
 
     private @Nullable StoredTime stored;
+    private boolean unconfirmed;
     private boolean hasAsked;
     private long patienceEndNanos;
     private long nextAskNanos;
@@ -49,22 +62,72 @@ final class TimeKeeper {
         clock = context.memory().expiryClock();
         seats = new SeatClocks(context.logs(), context.clock(), asker);
         stored = context.disk().time();
+        unconfirmed = (stored == null || stored.unconfirmed()) && hasRowsToHold(clock);
         if (!clock.resume(context.clock()) && !isNeeded()) {
             clock.start(context.clock(), context.clock().wallMillis() + leadInSchema());
         }
     }
 
-    /** Below feature level 4 the tables' definitions say how the time stands to the lock manager's wall clock. */
-    boolean isKeptInSchema() {
-        return context.logs().featureLevel() < FeatureLevel.RELEASE_0_5;
+    /** By what this node's disk has applied. */
+    public static boolean awaitsConfirmation(EngineContext context) {
+        StoredTime time = context.disk().time();
+        return time != null
+                && time.unconfirmed()
+                && hasRowsToHold(context.memory().expiryClock());
+    }
+
+    private static boolean hasRowsToHold(ExpiryClock clock) {
+        return clock.tables().stream().anyMatch(TimeKeeper::needsConfirmedTime);
+    }
+
+    /** The records of keyed requests have one time to live, so they can do without. */
+    private static boolean needsConfirmedTime(Table table) {
+        return TableRef.of(table).onDisk() && !isOfKeyedRequests(table);
+    }
+
+    private static boolean isOfKeyedRequests(Table table) {
+        return table.name().equals(KeyedRequests.ON_DISK.name());
+    }
+
+    /** Whether the table's rows must stay for now, since a wall clock may have moved the time past their deadlines. */
+    boolean spares(Table table) {
+        return isOfKeyedRequests(table)
+                ? clock.nowMillis() - clock.startMillis() < Limits.REQUEST_KEY_TTL_MS
+                : unconfirmed && needsConfirmedTime(table);
+    }
+
+    /**
+     * Takes the operator's word that the wall clocks are right now. Returns whether the disks have it, so ask until they do.
+     * The time cannot go back within an epoch, whose rows have deadlines by it.
+     */
+    public boolean confirm() {
+        if (unconfirmed
+                && clock.isRunning()
+                && hasAsked
+                && hasHeardAll(context.clock().nowNanos())) {
+            long ahead = clock.nowMillis() - timeByWallClocks();
+            if (ahead > MOST_AHEAD_MILLIS) {
+                throw ErrorCode.UNAVAILABLE.failure("the cluster took its time from clocks that were " + ahead / 1000
+                        + " s ahead of the present ones. Stop every node, start them, and confirm again");
+            }
+            LOG.info("The wall clocks are confirmed, so disk rows expire from now on");
+            unconfirmed = false;
+            store();
+        }
+        StoredTime durable = context.disk().time();
+        return !hasRowsToHold(clock) || (durable != null && !durable.unconfirmed());
     }
 
     private boolean isNeeded() {
-        return !isKeptInSchema()
-                && clock.tables().stream().anyMatch(table -> TableRef.of(table).onDisk());
+        return clock.tables().stream().anyMatch(table -> TableRef.of(table).onDisk());
     }
 
-    private long leadInSchema() {
+    private long timeByWallClocks() {
+        return seats.middleWallMillis() + leadInSchema();
+    }
+
+    /** How far release 0.4 last saw the time ahead of a wall clock. */
+    long leadInSchema() {
         return clock.tables().stream().mapToLong(Table::clockLeadMillis).min().orElse(0);
     }
 
@@ -84,8 +147,12 @@ final class TimeKeeper {
             nextAskNanos = nowNanos + ASK_NANOS;
             seats.askAll();
         }
-        if (!clock.isRunning() && (witnessedTime().isPresent() || hasHeardAll(nowNanos))) {
-            clock.start(context.clock(), timeAfterReset());
+        if (!clock.isRunning() && ((!unconfirmed && witnessedTime().isPresent()) || hasHeardAll(nowNanos))) {
+            clock.start(
+                    context.clock(), unconfirmed ? Math.min(timeAfterReset(), timeByWallClocks()) : timeAfterReset());
+            if (unconfirmed) {
+                LOG.warn("For now, {}", AWAITING_CONFIRMATION);
+            }
             store();
         } else if (clock.isRunning() && due && isOutdated(hasHeardAll(nowNanos))) {
             store();
@@ -103,8 +170,7 @@ final class TimeKeeper {
 
     private long timeAfterReset() {
         if (stored == null) {
-            // Release 0.4 stored no time.
-            return seats.middleWallMillis() + leadInSchema();
+            return timeByWallClocks();
         }
         OptionalLong witnessed = witnessedTime();
         if (witnessed.isEmpty()) {
@@ -138,14 +204,12 @@ final class TimeKeeper {
 
     private StoredTime now() {
         long millis = clock.nowMillis();
-        return new StoredTime(millis, seats.witnesses(millis));
+        return new StoredTime(millis, seats.witnesses(millis), unconfirmed);
     }
 
     /** The disk log keeps its order, so no row that is written from now on can be stored without this. */
     void store() {
-        if (!isKeptInSchema()) {
-            stored = now();
-            context.logs().proposeDisk(new DiskCommand.Time(registration, stored).encode());
-        }
+        stored = now();
+        context.logs().proposeDisk(new DiskCommand.Time(registration, stored).encode());
     }
 }

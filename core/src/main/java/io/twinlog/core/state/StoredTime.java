@@ -8,8 +8,9 @@ import java.util.List;
  * What the disks keep of the {@linkplain ExpiryClock cluster's time}, so that it can go on after a reset.
  *
  * @param millis a time that the cluster has reached
+ * @param unconfirmed whether it was taken from wall clocks for data that had none, and no operator has checked those
  */
-public record StoredTime(long millis, List<Witness> witnesses) {
+public record StoredTime(long millis, List<Witness> witnesses, boolean unconfirmed) {
     /**
      * A seat that can tell how much time has passed, until its machine boots again.
      *
@@ -18,7 +19,7 @@ public record StoredTime(long millis, List<Witness> witnesses) {
     public record Witness(String seat, long boot, long leadMillis) {}
 
     ByteSink write(ByteSink out) {
-        return out.writeLong(millis)
+        out.writeLong(millis)
                 .writeBoolean(false)
                 .writeVarLong(0)
                 .writeList(
@@ -26,6 +27,7 @@ public record StoredTime(long millis, List<Witness> witnesses) {
                         (witness, to) -> to.writeString(witness.seat)
                                 .writeLong(witness.boot)
                                 .writeLong(witness.leadMillis));
+        return unconfirmed ? out.writeBoolean(true) : out;
     }
 
     static StoredTime read(ByteSource in) {
@@ -37,6 +39,7 @@ public record StoredTime(long millis, List<Witness> witnesses) {
                 millis,
                 in.hasRemaining()
                         ? in.readList(from -> new Witness(from.readString(), from.readLong(), from.readLong()))
-                        : List.of());
+                        : List.of(),
+                in.hasRemaining() && in.readBoolean());
     }
 }

@@ -13,6 +13,13 @@ class StoredTimeTest {
         ByteSink out = new ByteSink().writeLong(42).writeBoolean(true).writeLong(-7);
         out.writeList(List.of("n2"), (seat, to) -> to.writeString(seat));
 
-        assertThat(StoredTime.read(new ByteSource(out.toByteArray()))).isEqualTo(new StoredTime(42, List.of()));
+        assertThat(StoredTime.read(new ByteSource(out.toByteArray()))).isEqualTo(new StoredTime(42, List.of(), false));
+    }
+
+    @Test
+    void aTimeStaysUnconfirmedOnDisk() {
+        StoredTime time = new StoredTime(42, List.of(new StoredTime.Witness("n1", 1, 2)), true);
+        assertThat(StoredTime.read(new ByteSource(time.write(new ByteSink()).toByteArray())))
+                .isEqualTo(time);
     }
 }

@@ -6,6 +6,7 @@ import io.twinlog.core.callers.ClientConnection;
 import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.cluster.disk.Era;
 import io.twinlog.core.engine.EngineStatus;
 import io.twinlog.core.node.AdminHandler;
 import io.twinlog.core.node.Node;
@@ -36,6 +37,7 @@ public final class AdminActions implements AdminHandler {
     static final String VERIFY = "verify";
     static final String TRUST = "verify-trusting";
     static final String OBEYS_CREDENTIALS = "credentials-obeyed";
+    static final String CONFIRM_CLOCK = "clock-confirm";
     static final String DECLARE_LOST = "seats-lost";
     static final String CHANGE_SEATS = "seats-change";
     static final String EDIT_SEATS = "seats-edit";
@@ -51,6 +53,8 @@ public final class AdminActions implements AdminHandler {
     public record Leases(long epoch, long total, List<EngineStatus.LeaseView> leases) {}
 
     public record Obeyed(boolean obeyed) {}
+
+    public record Confirmed(boolean confirmed) {}
 
     public record Ordered(long epoch, String message) {}
 
@@ -139,7 +143,15 @@ public final class AdminActions implements AdminHandler {
                                         .field("seat")
                                         .text(),
                                 report -> answer.accept(Records.json(report)));
-            case DECLARE_LOST -> node.cluster().declareLost(seats(command).list(this::knownSeat), ordered);
+            case CONFIRM_CLOCK -> {
+                var _ = asLockManager();
+                answer.accept(Records.json(new Confirmed(node.engine().inspect().confirmClock())));
+            }
+            case DECLARE_LOST -> {
+                Input order = Json.parse(command.argument()).allowOnly(List.of("seats", "epochAbove"));
+                long epochAbove = order.optional("epochAbove", bound -> bound.integer(1, Era.HIGHEST_BOUND), 0L);
+                node.cluster().declareLost(order.field("seats").list(this::knownSeat), epochAbove, ordered);
+            }
             case CHANGE_SEATS -> node.cluster().changeSeats(readSeats(seats(command)), ordered);
             case EDIT_SEATS -> {
                 Input edit = Json.parse(command.argument()).allowOnly(List.of("from", "gone", "seats", "staying"));

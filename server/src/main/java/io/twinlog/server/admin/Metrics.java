@@ -53,6 +53,10 @@ public final class Metrics {
                 "Whether this node is it",
                 manager != null && manager.node().equals(status.node()));
         flag("lock_manager_known", "Whether this node knows one", manager != null);
+        flag(
+                "clock_unconfirmed",
+                "Whether disk rows wait for twinlog clock confirm before they expire",
+                status.clockUnconfirmed());
         flag("may_lose_one", "Whether both groups would outlast one more node going down", status.mayLoseOne());
         flag(
                 "may_lose_rack",

@@ -8,6 +8,7 @@ import io.twinlog.core.commit.Counters;
 import io.twinlog.core.commit.Latencies;
 import io.twinlog.core.engine.EngineStatus;
 import io.twinlog.core.integrity.IntegrityStatus;
+import io.twinlog.core.manager.TimeKeeper;
 import io.twinlog.core.node.Node;
 import io.twinlog.server.security.CredentialReader;
 import java.time.Instant;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * all made.
  *
  * @param version the last transaction that this node has applied
+ * @param clockUnconfirmed whether disk rows wait for {@code twinlog clock confirm} before they expire
  * @param certificateExpiresAt in ISO 8601; null without TLS
  * @param restartObstacle why a node that is up could not rejoin after a restart; null if nothing is known against it
  * @param troubleBySeat why a new connection to a seat fails, such as a name that does not resolve
@@ -35,6 +37,7 @@ public record NodeStatus(
         @Nullable LockManager lockManager,
         @Nullable Reset reset,
         boolean mayLoseOne,
+        boolean clockUnconfirmed,
         String clusterId,
         String version,
         List<ClusterStatus.SeatStatus> seats,
@@ -111,6 +114,10 @@ public record NodeStatus(
         String waitingFor = serving
                 ? (unread.isEmpty() ? notice : unread)
                 : security.explain(node.cluster().whyUnavailable());
+        boolean clockUnconfirmed = node.engine().inspect().clockUnconfirmed();
+        if (clockUnconfirmed && waitingFor.isEmpty()) {
+            waitingFor = TimeKeeper.AWAITING_CONFIRMATION;
+        }
         String restartObstacle = security.restartObstacle(cluster.seats());
         LinkStatus links = cluster.links();
         Runtime jvm = Runtime.getRuntime();
@@ -123,6 +130,7 @@ public record NodeStatus(
                 manager,
                 cluster.epoch() == 0 ? null : new Reset(toSecond(cluster.resetAtMillis()), cluster.resetCause()),
                 cluster.mayLoseOne() && restartObstacle.isEmpty(),
+                clockUnconfirmed,
                 "%016x".formatted(cluster.clusterId()),
                 engine.applied().toString(),
                 cluster.seats(),

@@ -82,7 +82,12 @@ public final class Operator {
                 .thenApply(AdminActions.Obeyed::obeyed);
     }
 
-    /** Takes {@code {"seats": [NAME, ...]}}. */
+    /** Says that the wall clocks are right. Repeat it until the answer says that the disks have that. */
+    public CompletableFuture<AdminActions.Confirmed> confirmClock() {
+        return askLockManager(AdminActions.CONFIRM_CLOCK, AdminActions.Confirmed.class);
+    }
+
+    /** Takes {@code {"seats": [NAME, ...]}}, and optionally {@code "epochAbove"}. */
     public CompletableFuture<Ordered> declareLost(String json) {
         return ask(client.withTimeout(DECLARATION_TIMEOUT), AdminActions.DECLARE_LOST, json, Ordered.class);
     }

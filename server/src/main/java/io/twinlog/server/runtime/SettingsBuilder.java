@@ -2,6 +2,7 @@ package io.twinlog.server.runtime;
 
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.cluster.disk.Era;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Threads;
 import io.twinlog.server.security.RootHashes;
@@ -42,6 +43,7 @@ public final class SettingsBuilder {
     private @Nullable Path rootHash;
     private boolean insecure;
     private boolean diskRestored;
+    private long epochAbove;
     private boolean trustDisks;
     private long silenceMs = ClusterSettings.Timing.DEFAULT.silence().toMillis();
     private long lostAfterSilenceMs;
@@ -127,6 +129,12 @@ public final class SettingsBuilder {
     /** Says that the data folder is an old copy of this node's. */
     public SettingsBuilder diskRestored(boolean diskRestored) {
         this.diskRestored = diskRestored;
+        return this;
+    }
+
+    /** For one start on a restored folder: the highest epoch that any client has seen, or zero to go by the wall clocks. */
+    public SettingsBuilder epochAbove(long epochAbove) {
+        this.epochAbove = epochAbove;
         return this;
     }
 
@@ -245,6 +253,7 @@ public final class SettingsBuilder {
                 .withWindowBytes(memoryLog == null ? budget.memoryLogBytes() : MemoryBudget.parseSize(memoryLog));
         return check("--max-feature-level", () -> base.withHighestLevel(maxFeatureLevel))
                 .withDiskRestored(diskRestored)
+                .withEpochAbove(epochAbove == 0 ? 0 : check("--epoch-above", () -> Era.checkedBound(epochAbove)))
                 .withTrustDisks(trustDisks)
                 .with(diskLog == null ? sizes : sizes.withDiskLogBytes(MemoryBudget.parseSize(diskLog)))
                 .with(ClusterSettings.Timing.forSilence(Duration.ofMillis(silenceMs)))

@@ -18,9 +18,11 @@ public final class Restore {
     /**
      * Returns whether the backup has credentials. Those may have been revoked since, so they then wait to be confirmed.
      *
+     * @param epochAbove the highest epoch that has been used, or zero to go by the wall clocks
      * @param progress gets the bytes of the backup read so far
      */
-    public static boolean fromBackup(Path backup, Path data, LongConsumer progress) throws IOException {
+    public static boolean fromBackup(Path backup, Path data, long epochAbove, LongConsumer progress)
+            throws IOException {
         try (DataFolder folder = DataFolder.lock(data)) {
             if (!folder.restoring() && (folder.hasStore(StoreKind.LOG) || folder.hasStore(StoreKind.TABLES))) {
                 throw new IOException(data + " holds a node's data; restore into an empty folder");
@@ -40,13 +42,13 @@ public final class Restore {
                 restored.write(List.of(Provenance.clearOrigin().delete(Disputes.KEY)), true);
                 hasCredentials = new BackupTables(restored).holdCredentials();
             }
-            verifyAndMark(folder, level);
+            verifyAndMark(folder, level, epochAbove);
             return hasCredentials;
         }
     }
 
     /** Returns notes for the operator, on any set-aside files that were used or could not be read. */
-    public static List<String> fromSurvivor(Path data) throws IOException {
+    public static List<String> fromSurvivor(Path data, long epochAbove) throws IOException {
         for (StoreKind kind : StoreKind.values()) {
             if (!Folders.exists(data.resolve(kind.label()))) {
                 throw new IOException(data + " holds no node's data");
@@ -58,17 +60,17 @@ public final class Restore {
             }
             List<String> notes = Salvage.bringBackNewest(data, MEMORY_BYTES);
             // The survivor's own identity holds its level.
-            verifyAndMark(folder, FeatureLevel.LOWEST);
+            verifyAndMark(folder, FeatureLevel.LOWEST, epochAbove);
             return notes;
         }
     }
 
-    private static void verifyAndMark(DataFolder folder, int level) throws IOException {
+    private static void verifyAndMark(DataFolder folder, int level, long epochAbove) throws IOException {
         try (Database tables = open(folder, StoreKind.TABLES);
                 Database log = open(folder, StoreKind.LOG)) {
             tables.verify();
             log.verify();
-            log.write(List.of(RestoreMark.batch(level)), true);
+            log.write(List.of(RestoreMark.withEpochAbove(RestoreMark.batch(level), epochAbove)), true);
         }
         folder.endRestore();
     }

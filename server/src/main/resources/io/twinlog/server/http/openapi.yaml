@@ -424,7 +424,9 @@ components:
       type: object
       additionalProperties: false
       required: [seats]
-      properties: {seats: {$ref: "#/components/schemas/Names"}}
+      properties:
+        seats: {$ref: "#/components/schemas/Names"}
+        epochAbove: {type: integer, format: int64, minimum: 1, maximum: 5000000000000, description: The highest epoch that any client has seen}
 
     Status:
       type: object
@@ -437,6 +439,7 @@ components:
         epoch: {$ref: "#/components/schemas/Count"}
         lockManager: {oneOf: [{$ref: "#/components/schemas/LockManager"}, {type: "null"}]}
         reset: {oneOf: [{$ref: "#/components/schemas/Reset"}, {type: "null"}]}
+        clockUnconfirmed: {type: boolean, description: Disk rows do not expire until `twinlog clock confirm`}
         mayLoseOne: {type: boolean, description: Both groups would outlast one more node going down}
         clusterId: {type: string}
         version: {$ref: "#/components/schemas/Version"}

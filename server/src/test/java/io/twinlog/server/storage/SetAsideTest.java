@@ -36,7 +36,7 @@ class SetAsideTest {
         fill("second", 2, 3);
         setBothAside();
 
-        assertThat(Restore.fromSurvivor(data)).hasSize(2);
+        assertThat(Restore.fromSurvivor(data, 0)).hasSize(2);
 
         try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES);
                 DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
@@ -69,7 +69,7 @@ class SetAsideTest {
         setBothAside();
         fill("second", 2, 12);
 
-        Restore.fromSurvivor(data);
+        Restore.fromSurvivor(data, 0);
 
         try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
             assertThat(log.get("row")).contains("second");
@@ -89,7 +89,7 @@ class SetAsideTest {
             setBothAside();
         }
 
-        assertThat(Restore.fromSurvivor(data)).anyMatch(note -> note.contains("is damaged"));
+        assertThat(Restore.fromSurvivor(data, 0)).anyMatch(note -> note.contains("is damaged"));
 
         assertHolds(5, 9);
     }
@@ -105,7 +105,7 @@ class SetAsideTest {
         new DrivenStore(data, StoreKind.LOG).close();
         spoil(StoreKind.LOG, ".blob", "#13");
 
-        assertThat(Restore.fromSurvivor(data)).anyMatch(note -> note.contains("up to entry 12"));
+        assertThat(Restore.fromSurvivor(data, 0)).anyMatch(note -> note.contains("up to entry 12"));
 
         assertHolds(5, 12);
     }
@@ -124,7 +124,7 @@ class SetAsideTest {
             mark.advance(1000);
         }
 
-        Restore.fromSurvivor(data);
+        Restore.fromSurvivor(data, 0);
 
         assertHolds(5, 9);
     }
@@ -134,7 +134,7 @@ class SetAsideTest {
         fill("first", 5, 4);
         replaceLog(5, 6, 7, 9);
 
-        assertThat(Restore.fromSurvivor(data)).anyMatch(note -> note.contains("lacks entry 8"));
+        assertThat(Restore.fromSurvivor(data, 0)).anyMatch(note -> note.contains("lacks entry 8"));
 
         assertHolds(5, 7);
         try (Database kept = Database.openToRead(
@@ -149,7 +149,7 @@ class SetAsideTest {
         fill("first", 5, 4);
         replaceLog(8, 9);
 
-        assertThatThrownBy(() -> Restore.fromSurvivor(data))
+        assertThatThrownBy(() -> Restore.fromSurvivor(data, 0))
                 .hasMessageContainingAll("lacks entry 6", "nothing was changed");
     }
 
@@ -169,9 +169,9 @@ class SetAsideTest {
         fill("first", 5, 9);
         Files.delete(current(StoreKind.LOG).resolve("CURRENT"));
 
-        assertThatThrownBy(() -> Restore.fromSurvivor(data)).hasMessageContainingAll("cannot be read", "to entry 5");
+        assertThatThrownBy(() -> Restore.fromSurvivor(data, 0)).hasMessageContainingAll("cannot be read", "to entry 5");
         Files.move(current(StoreKind.LOG), elsewhere.resolve("log"));
-        Restore.fromSurvivor(data);
+        Restore.fromSurvivor(data, 0);
 
         assertHolds(5, 4);
     }
@@ -185,7 +185,7 @@ class SetAsideTest {
         new DrivenStore(data, StoreKind.LOG).close();
         spoil(StoreKind.LOG, ".blob", "identity");
 
-        assertThatThrownBy(() -> Restore.fromSurvivor(data)).hasMessageContaining("cannot be read");
+        assertThatThrownBy(() -> Restore.fromSurvivor(data, 0)).hasMessageContaining("cannot be read");
     }
 
     @Test
@@ -195,7 +195,7 @@ class SetAsideTest {
         fill("second", 20, 21);
         spoil(StoreKind.TABLES, ".sst", "second");
 
-        Restore.fromSurvivor(data);
+        Restore.fromSurvivor(data, 0);
 
         assertHolds(5, 9);
     }
@@ -229,7 +229,7 @@ class SetAsideTest {
     @Test
     void recoverRefusesAFolderWithNoData() throws IOException {
         setBothAside();
-        assertThatThrownBy(() -> Restore.fromSurvivor(data)).hasMessageContaining("holds no data");
+        assertThatThrownBy(() -> Restore.fromSurvivor(data, 0)).hasMessageContaining("holds no data");
     }
 
     @Test

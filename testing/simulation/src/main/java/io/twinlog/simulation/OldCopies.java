@@ -23,6 +23,12 @@ public final class OldCopies {
         flag(node, false);
     }
 
+    /** Gives {@code --epoch-above}, for the next starts. */
+    public static void giveEpochAbove(SimulatedNode node, long epoch) {
+        NodeSettings settings = node.settings();
+        node.setSettings(new NodeSettings(settings.cluster().withEpochAbove(epoch), settings.engine()));
+    }
+
     /** Gives or takes away {@code --disk-restored}, for the next starts. */
     public static void flag(SimulatedNode node, boolean restored) {
         NodeSettings settings = node.settings();

@@ -179,13 +179,17 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     public CompletableFuture<OrderResult> declareLost(SimulatedNode asked, List<SimulatedNode> lost) {
+        return declareLost(asked, lost, 0);
+    }
+
+    public CompletableFuture<OrderResult> declareLost(SimulatedNode asked, List<SimulatedNode> lost, long epochAbove) {
         world.trace().note("* {} is told that {} are lost", asked, lost);
         CompletableFuture<OrderResult> result = new CompletableFuture<>();
         SimulatedNode.Life life = asked.life();
         life.task()
                 .deliver(() -> life.node()
                         .cluster()
-                        .declareLost(lost.stream().map(SimulatedNode::name).toList(), result::complete));
+                        .declareLost(lost.stream().map(SimulatedNode::name).toList(), epochAbove, result::complete));
         return answerOnDeath(life, result);
     }
 

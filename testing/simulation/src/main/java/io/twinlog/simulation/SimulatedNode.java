@@ -25,11 +25,11 @@ public final class SimulatedNode {
 
     /** Sees the truth that no node or client can. */
     public interface Observer {
-        void started(Life life);
+        default void started(Life life) {}
 
         void passEnded(Life life);
 
-        void died(Life life);
+        default void died(Life life) {}
 
         /** The bytes of a call have reached a node, on a connection that this client has asked to attach. */
         default void callArrived(Task node, long clientId, long sequence) {}

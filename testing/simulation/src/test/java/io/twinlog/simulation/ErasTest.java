@@ -10,10 +10,11 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.core.cluster.OrderResult;
+import io.twinlog.core.cluster.disk.Era;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import io.twinlog.simulation.checks.Agreement;
@@ -29,6 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Histories that go back on the operator's word, and meet the seats, clients and replicas that knew the one before. */
 class ErasTest {
+    private static final long DAY_MILLIS = 86_400_000;
+
     private SimulatedCluster cluster;
     private Twinlog db;
     private List<SimulatedNode> all;
@@ -235,9 +238,11 @@ class ErasTest {
     }
 
     @Test
-    @KnownBug(journal = "h3-one-slow-clock-after-a-restore", failsWith = "the second epoch")
     void theEpochRisesThoughEveryClockWentBackAndEveryMachineRebooted() {
-        restoreTwiceWithClocksThatGoBack(SimulatedNode::cutPower);
+        restoreTwiceWithClocksThatGoBack(node -> {
+            OldCopies.giveEpochAbove(node, status(node).epoch());
+            node.cutPower();
+        });
     }
 
     private void restoreTwiceWithClocksThatGoBack(Consumer<SimulatedNode> between) {
@@ -253,34 +258,92 @@ class ErasTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
-    void oneMachineThatStayedUpRemembersTheEraOfAFastClock(int rebooted) {
-        restoreAfterTheEraOfAFastClock(rebooted, rebooted + 1);
-    }
-
-    @Test
-    @KnownBug(journal = "h3-one-fast-clock-lowers-the-next-era", failsWith = "the second epoch")
-    void theEpochRisesPastTheEraOfAFastClockThoughEveryMachineRebooted() {
-        restoreAfterTheEraOfAFastClock(0, 2);
-    }
-
-    private void restoreAfterTheEraOfAFastClock(int firstRebooted, int firstNotRebooted) {
+    void oneMachineThatStayedUpRemembersTheEraOfFastClocks(int rebooted) {
         start(1, 3);
         Runnable restore = snapshotAll();
-        List<SimulatedNode> left = all.subList(0, 2);
-        long day = 86_400_000;
-        all.forEach(SimulatedNode::cutPower);
-        left.getLast().host().jumpWallClock(day);
-        left.forEach(SimulatedNode::start);
-        cluster.runFor(5 * SECOND);
-        cluster.await(cluster.declareLost(left.getFirst(), List.of(all.getLast())));
-        cluster.awaitReady(left);
-        long seen = status(left.getFirst()).epoch();
-        left.getLast().host().jumpWallClock(-day);
+        List<SimulatedNode> left = rebootTwoWithClocksAhead(DAY_MILLIS, DAY_MILLIS);
+        long seen = goOnWithoutTheLast(0);
+        left.forEach(node -> node.host().jumpWallClock(-DAY_MILLIS));
 
-        left.subList(firstRebooted, firstNotRebooted).forEach(SimulatedNode::cutPower);
+        left.get(rebooted).cutPower();
         restore.run();
 
         assertThat(status(all.getFirst()).epoch()).as("the second epoch").isGreaterThan(seen);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theEpochRisesPastTheEraOfAFastClockThoughEveryMachineRebooted(boolean setFirst) {
+        start(1, 3);
+        Runnable restore = snapshotAll();
+        List<SimulatedNode> left = rebootTwoWithClocksAhead(0, DAY_MILLIS);
+        OrderResult refusal = cluster.await(cluster.declareLost(left.getFirst(), List.of(all.getLast())));
+        assertThat(refusal.done()).isFalse();
+        assertThat(refusal.message()).contains("wall clocks", "--epoch-above");
+        assertThat(left).noneMatch(SimulatedNode::ready);
+
+        left.getLast().host().jumpWallClock(setFirst ? -DAY_MILLIS : 0);
+        long seen = goOnWithoutTheLast(setFirst ? 0 : 1);
+        left.getLast().host().jumpWallClock(setFirst ? 0 : -DAY_MILLIS);
+        left.forEach(SimulatedNode::cutPower);
+        restore.run();
+
+        assertThat(status(all.getFirst()).epoch()).as("the second epoch").isGreaterThan(seen);
+    }
+
+    @Test
+    void anEraBeginsAboveTheHighestEpochThatAnOperatorCanName() {
+        start(1, 3);
+        rebootTwoWithClocksAhead(0, 0);
+        long seen = goOnWithoutTheLast(Era.HIGHEST_BOUND);
+        assertThat(seen).isGreaterThan(Era.HIGHEST_BOUND);
+
+        List<SimulatedNode> left = rebootTwoWithClocksAhead(0, 0);
+        assertThat(goOnWithoutTheLast(0)).isGreaterThan(seen);
+        assertThat(left).allMatch(node -> status(node).resetCause().equals(Era.CAUSE));
+        commit(1);
+    }
+
+    @Test
+    void soDoesAResetThatNeedsNoEra() {
+        start(1, 3);
+        OldCopies.giveEpochAbove(all.getLast(), 500);
+        restart(all);
+        assertThat(status(all.getFirst()).epoch()).isEqualTo(501);
+    }
+
+    @Test
+    void restoredFoldersWhoseClocksDisagreeWaitForOneNodeToBeGivenAnEpoch() {
+        start(1, 2);
+        all.forEach(SimulatedNode::cutPower);
+        all.getFirst().host().jumpWallClock(-6000);
+        all.forEach(node -> OldCopies.flag(node, true));
+        all.forEach(SimulatedNode::start);
+        cluster.runFor(10 * SECOND);
+        assertThat(all).allMatch(node -> status(node).waitingFor().contains("--epoch-above"));
+
+        OldCopies.giveEpochAbove(all.getLast(), Era.HIGHEST_BOUND);
+        restart(List.of(all.getLast()));
+
+        assertThat(status(all.getLast()).epoch()).isGreaterThan(Era.HIGHEST_BOUND);
+    }
+
+    private List<SimulatedNode> rebootTwoWithClocksAhead(long firstMillis, long secondMillis) {
+        List<SimulatedNode> left = all.subList(0, 2);
+        all.forEach(SimulatedNode::cutPower);
+        left.getFirst().host().jumpWallClock(firstMillis);
+        left.getLast().host().jumpWallClock(secondMillis);
+        left.forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+        return left;
+    }
+
+    /** Returns the new epoch. */
+    private long goOnWithoutTheLast(long epochAbove) {
+        OrderResult result = cluster.await(cluster.declareLost(all.getFirst(), List.of(all.getLast()), epochAbove));
+        assertThat(result.done()).as(result.message()).isTrue();
+        cluster.awaitReady(all.subList(0, 2));
+        return status(all.getFirst()).epoch();
     }
 
     @Test

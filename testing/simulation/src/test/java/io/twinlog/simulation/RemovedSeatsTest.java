@@ -8,7 +8,6 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.manager.EngineSettings;
@@ -46,7 +45,6 @@ class RemovedSeatsTest {
     }
 
     @Test
-    @KnownBug(journal = "old-seats-after-a-kill", failsWith = "the seats that the first node names")
     void theFirstNodeToReturnNamesThePresentSeats() {
         // A power cut does not always take the new roster from the tables.
         LongStream.range(0, 20).forEach(RemovedSeatsTest::expectThePresentSeatsFromALoneNode);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * All that a node reads from its two stores before it takes part in the disk log.
  *
  * @param restoredLevel the feature level in its {@link RestoreMark}, or zero if it has none
+ * @param epochAbove see {@link LogKeys#EPOCH_ABOVE}; zero if there is none
  * @param logStart the stored entries begin after this
  * @param tail the stored entries after the applied one, or null if the stored log does not lead up to that
  * @param tailIsPartial whether the tail is only the beginning of more than fits in memory. Then all of it may be applied
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 record DiskImage(
         @Nullable Identity identity,
         int restoredLevel,
+        long epochAbove,
         Ballot ballot,
         long flushCount,
         long commitIndex,
@@ -68,7 +70,8 @@ record DiskImage(
                         Roster.first(charter.seats()),
                         List.of(),
                         List.of(),
-                        Lineage.Mark.NONE);
+                        Lineage.Mark.NONE,
+                        List.of());
     }
 
     /** Why the two stores cannot belong together, or null. */

@@ -57,7 +57,8 @@ final class DiskLoader {
                 LogKeys.FORK,
                 LogKeys.COMMITTED,
                 LogKeys.CONDEMNED,
-                LogKeys.SUSPECT);
+                LogKeys.SUSPECT,
+                LogKeys.EPOCH_ABOVE);
         logStore.get(
                 logKeys,
                 log -> tableStore.get(
@@ -92,6 +93,8 @@ final class DiskLoader {
                                 image = new DiskImage(
                                         decode(log.get(0), Identity::read).orElse(null),
                                         decode(log.get(1), ByteSource::readByte).orElse(0),
+                                        decode(log.get(10), ByteSource::readLong)
+                                                .orElse(0L),
                                         decode(log.get(2), RaftCodec::readBallot)
                                                 .orElse(Ballot.NONE),
                                         decode(log.get(5), ByteSource::readLong).orElse(0L),

@@ -116,7 +116,8 @@ public final class DiskSide {
     }
 
     public Vouching vouching(boolean led) {
-        long highestEpoch = trust.tally.highestEpoch();
+        boolean bounded = !led && context.epochAbove() != 0;
+        long highestEpoch = Math.max(trust.tally.highestEpoch(), context.epochAbove());
         return new Vouching(
                 member != null && trust.confirmed(),
                 member != null && trust.speaksForMajority(member.group.raft),
@@ -125,7 +126,8 @@ public final class DiskSide {
                 trust.wantedEntry(),
                 eraEnds(),
                 led ? 0 : context.ports.clock().wallMillis(),
-                led || highestEpoch <= context.roster().epoch().number() ? 0 : highestEpoch,
+                bounded || (!led && highestEpoch > context.roster().epoch().number()) ? highestEpoch : 0,
+                bounded,
                 true);
     }
 
@@ -529,6 +531,7 @@ public final class DiskSide {
             trust.startAfresh();
             identity = found;
             image = loaded;
+            context.noteEpochAbove(loaded.epochAbove());
             enter(found.mayFound() ? DiskPhase.BLANK : DiskPhase.ORPHANED);
         } else {
             context.join(charter);
@@ -581,7 +584,7 @@ public final class DiskSide {
         // What a forked disk knows of the roster and of other disks is from its own history, and must not spread.
         if (loaded.fork() == null) {
             context.learn(loaded.headerFor(charter).roster());
-            DiskTables.amendmentsIn(loaded.entries()).forEach(peers::foresee);
+            DiskTables.amendmentsIn(loaded.entries()).forEach(context::foresee);
         }
         if (loaded.applied().index() > 0 || !loaded.entries().isEmpty()) {
             context.noteElection();
@@ -629,6 +632,7 @@ public final class DiskSide {
                         .anyMatch(peer -> peer.heard() && !peer.standing().diskCaughtUp()));
         if (!trust.inDoubt() && running.group.isSettledVoter() && running.group.caughtUp()) {
             stores.discardSetAside();
+            context.forgetForeseen();
         }
         if (!unreadDamage.isEmpty() && othersCanCommit(running.group.raft.log().configuration())) {
             giveUp("it is damaged: " + unreadDamage);

@@ -58,10 +58,6 @@ public final class DiskTables {
             List<Mark> marks,
             Mark seating,
             List<Mark> seatings) {
-        Header(long clusterId, Configuration voters, Roster roster, List<Position> ends, List<Mark> marks, Mark last) {
-            this(clusterId, voters, roster, ends, marks, last, marks);
-        }
-
         Header with(Configuration voters, Roster next) {
             return new Header(clusterId, voters, next, eraEnds, marks, seating, seatings);
         }

@@ -134,6 +134,9 @@ public final class DiskTrust {
         if (!electable && !forked()) {
             return state + ". Too few disks are left to make a majority. Go on from one with: twinlog recover";
         }
+        if (declaredOld && !forked() && !Era.obstacle(peers).isEmpty()) {
+            return state + ". It cannot go on yet: " + Era.obstacle(peers) + ", beside --disk-restored";
+        }
         return state + ". Too few other disks are current to rebuild it. "
                 + (forked()
                         ? "Choose one history with: twinlog recover"
@@ -206,7 +209,8 @@ public final class DiskTrust {
         awaited = context.now() - boot.begunAt > context.pace.silence() ? unheard : List.of();
         outnumbered = unheard.isEmpty() && !hearing.soundMajority();
         electable = hearing.canElect();
-        boolean ordered = declaredOld || hearing.anyoneDeclaredLost();
+        boolean ordered = (declaredOld || hearing.anyoneDeclaredLost())
+                && Era.obstacle(peers).isEmpty();
         // Seats that were added since the copy was made are known only once their beacons arrive.
         boolean listened = context.now() - context.startedAt >= context.pace.patience();
         return outnumbered && electable && ordered && listened && !forked() && !hearing.anyoneFollows()

@@ -8,6 +8,11 @@ import io.twinlog.core.cluster.membership.Peers;
  * The number is the upper part of the disk log's term. So Raft stores and spreads it, and whoever leads knows it.
  */
 public final class Era {
+    /** Of the reset that begins one. */
+    public static final String CAUSE = "the disks went on from what may be old copies";
+    /** The highest {@code --epoch-above}. It is beyond what any clock gives, and leaves room for terms. */
+    public static final long HIGHEST_BOUND = 5_000_000_000_000L;
+
     private static final long TERMS = 1_000_000;
     private static final long LOWEST = 1_000_000;
     /** The year 2096. A clock that says more would leave no room for terms. */
@@ -28,17 +33,34 @@ public final class Era {
     }
 
     /** The first term of an era above all that is known. */
-    static long firstTermAfter(long term, long epoch, long wallMillis) {
+    static long firstTermAfter(long term, long epoch, long number) {
         long aboveKnown = Math.max(of(term), epoch) + STRIDE;
-        return Math.max(aboveKnown, Math.clamp(wallMillis, LOWEST, HIGHEST_CLOCK)) * TERMS;
+        return Math.max(aboveKnown, Math.max(number, LOWEST)) * TERMS;
     }
 
-    /** The time by most clocks, unless a machine in reach has known a later epoch. */
+    /** Why no era can be given a number now; empty if one can. */
+    public static String obstacle(Peers peers) {
+        return peers.clocksAgree() || peers.epochAbove() != 0
+                ? ""
+                : "the next epoch comes from the wall clocks, and no majority of them is within "
+                        + Peers.MOST_SKEW.toSeconds()
+                        + " s of each other. Set them, or give --epoch-above with the highest epoch that any client has seen";
+    }
+
+    /** Returns the value of {@code --epoch-above}, or throws if it is out of range. */
+    public static long checkedBound(long epochAbove) {
+        if (epochAbove < 1 || epochAbove > HIGHEST_BOUND) {
+            throw new IllegalArgumentException("an epoch is from 1 to " + HIGHEST_BOUND);
+        }
+        return epochAbove;
+    }
+
+    /** The time by most clocks, unless a machine in reach or the operator has known a later epoch. */
     static long nextNumber(Peers peers, Tally tally) {
         long known = peers.heard().stream()
                 .mapToLong(peer -> peer.report().vouching().forgottenEpoch())
-                .reduce(tally.highestEpoch(), Math::max);
-        return Math.max(peers.wallMillis(), known + STRIDE);
+                .reduce(Math.max(tally.highestEpoch(), peers.epochAbove()), Math::max);
+        return Math.max(Math.min(peers.wallMillis(), HIGHEST_CLOCK), known + STRIDE);
     }
 
     /** Whether the epoch is from before the term's era, and so must end before anything else happens. */

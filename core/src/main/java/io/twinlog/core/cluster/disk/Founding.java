@@ -98,6 +98,7 @@ final class Founding {
                         + " and this node were not restored from one backup";
             }
         }
-        return "";
+        String clocks = identity.restoredFrom() == 0 ? "" : Era.obstacle(peers);
+        return clocks.isEmpty() ? "" : clocks + " when you start one of the nodes";
     }
 }

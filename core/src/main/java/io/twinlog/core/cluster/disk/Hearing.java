@@ -85,7 +85,11 @@ final class Hearing {
         this.listed = Stream.concat(Seat.names(context.settings.seats()).stream(), told)
                 .toList();
         // A minority cannot go on whatever it is told, and must not remember a word that it could not act on.
-        this.declaredLost = !declared.isEmpty() && canElect() ? declared : List.of();
+        // Nor can a majority whose era would have no number.
+        boolean heeded = !declared.isEmpty()
+                && canElect()
+                && (Era.obstacle(peers).isEmpty() || goesOnWithoutUs() || anyoneLed());
+        this.declaredLost = heeded ? declared : List.of();
     }
 
     /** A later roster may be one that we do not take at second hand. That of a blank disk is its node's list of seats. */

@@ -11,6 +11,8 @@ final class LogKeys {
 
     static final byte[] WITNESSED = {0, 'w'};
     static final byte[] RESTORE_MARK = {0, 'r'};
+    /** The {@code --epoch-above} that the folder was restored with. It counts until the disk has a cluster. */
+    static final byte[] EPOCH_ABOVE = {0, 'e'};
     /** How many writes of ballots and entries this disk has flushed. */
     static final byte[] FLUSH_COUNT = {0, 'c'};
     /** How far the stored entries were known to be committed, so that a restart still defends them against a fork. */

@@ -41,6 +41,6 @@ final class Restoration {
         WriteBatch blank = new WriteBatch()
                 .deleteRange(new byte[] {0}, LogKeys.ENTRIES_END)
                 .put(LogKeys.IDENTITY, identity.encode());
-        context.ports.logStore().write(blank, true, reopen);
+        context.ports.logStore().write(RestoreMark.withEpochAbove(blank, image.epochAbove()), true, reopen);
     }
 }

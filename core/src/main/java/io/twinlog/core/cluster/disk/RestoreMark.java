@@ -19,6 +19,11 @@ public final class RestoreMark {
         return new WriteBatch().put(LogKeys.RESTORE_MARK, new byte[] {(byte) level});
     }
 
+    /** Adds the operator's bound on the epochs that have been used, or zero, to a batch for the log store. */
+    public static WriteBatch withEpochAbove(WriteBatch batch, long bound) {
+        return batch.put(LogKeys.EPOCH_ABOVE, new ByteSink().writeLong(bound).toByteArray());
+    }
+
     /** Where a table store says how much of the log it holds. */
     public static byte[] appliedKey() {
         return DiskTables.APPLIED.clone();

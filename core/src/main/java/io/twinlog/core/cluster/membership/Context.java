@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +44,10 @@ public final class Context {
     private @Nullable Charter charter;
     private Roster roster;
     private long rosterSince;
+    private @Nullable Roster foreseen;
+    private Map<String, String> redirected = Map.of();
+    private long redirectedUntil;
+    private long epochAbove;
     private Lineage lineage = Lineage.UNKNOWN;
     private long acceptedEra;
     private boolean hasElected;
@@ -58,6 +63,7 @@ public final class Context {
         this.sendingPace = pace;
         this.process = new Member(settings.name(), newId());
         this.startedAt = now();
+        this.epochAbove = settings.epochAbove();
         this.roster = Roster.first(settings.seats());
         indexAddresses();
     }
@@ -107,6 +113,42 @@ public final class Context {
 
     public Roster roster() {
         return roster;
+    }
+
+    /** The {@linkplain #foresee foreseen} roster, until that is committed. It says where to look, and decides nothing. */
+    public Roster newestRoster() {
+        return foreseen != null && foreseen.revision() > roster.revision() ? foreseen : roster;
+    }
+
+    /**
+     * Looks for the seats of a roster that is in the log, but not in the tables that a restart found. The voters that can
+     * commit it again may be among them.
+     */
+    public void foresee(Roster logged) {
+        foreseen = logged;
+        indexAddresses();
+    }
+
+    /** For a log that has caught up. A roster that it has not committed by then may have been overwritten. */
+    public void forgetForeseen() {
+        if (foreseen != null) {
+            foreseen = null;
+            indexAddresses();
+        }
+    }
+
+    /** The operator's word that no higher epoch has been used, so the next must be above it. Zero if there is none. */
+    public long epochAbove() {
+        return epochAbove;
+    }
+
+    public void noteEpochAbove(long bound) {
+        epochAbove = Math.max(epochAbove, bound);
+    }
+
+    /** For a cluster that serves, and so uses epochs that the operator did not know of. */
+    public void forgetEpochAbove() {
+        epochAbove = 0;
     }
 
     /** When this node learned of the roster, which is after it was committed. */
@@ -169,7 +211,8 @@ public final class Context {
 
     /** Empty if it is not known. */
     public String addressOf(String name) {
-        String address = addresses.get(name);
+        String ordered = redirected.get(name);
+        String address = ordered != null && now() < redirectedUntil ? ordered : addresses.get(name);
         return address != null ? address : visitors.getOrDefault(name, "");
     }
 
@@ -197,6 +240,16 @@ public final class Context {
             LOG.warn("{} does not answer at {}, so it is tried at {}", name, before, addressOf(name));
             ports.network().forget(before);
         }
+    }
+
+    /** Uses addresses that an order gives and no roster has yet, for as long as the order is repeated. */
+    void redirect(List<Seat> moving) {
+        redirected = moving.stream().collect(Collectors.toMap(Seat::name, Seat::address));
+        redirectedUntil = now() + pace.patience();
+    }
+
+    boolean isRedirectedTo(Seat seat) {
+        return seat.address().equals(redirected.get(seat.name())) && now() < redirectedUntil;
     }
 
     /** Notes the address of a node, unless the roster or the settings give one. */
@@ -248,7 +301,8 @@ public final class Context {
         List<Seat> set = settings.seats().stream()
                 .filter(seat -> !outdatedSettings.contains(seat.name()))
                 .toList();
-        Stream.of(roster.outgoing(), roster.seats(), set, roster.moved())
+        Roster newest = newestRoster();
+        Stream.of(roster.outgoing(), roster.seats(), newest.outgoing(), newest.seats(), set, newest.moved())
                 .flatMap(List::stream)
                 .forEach(seat -> addresses.put(seat.name(), seat.address()));
     }

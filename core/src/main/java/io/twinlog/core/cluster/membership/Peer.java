@@ -12,6 +12,7 @@ import io.twinlog.raft.Member;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What this node knows of the process in another seat. */
@@ -162,9 +163,17 @@ public final class Peer {
         return context.now() - heardAt < context.pace.patience() && heardAt > disconnectedAt;
     }
 
-    /** Whether it has just come within reach. A restart does not count, since it may repeat without end. */
+    /** Whether it has just come within reach. A restart does not count, nor does a beacon between refusals, since both may repeat without end. */
     boolean justReturned() {
-        return context.now() - returnedAt < context.pace.patience();
+        return context.now() - returnedAt < context.pace.patience() && !refusing();
+    }
+
+    /** The address that it has lately sent from, if it is answered at another. */
+    public Optional<String> otherAddress() {
+        return Optional.ofNullable(beacon)
+                .map(Beacon::fromAddress)
+                .filter(own ->
+                        context.now() - heardAt < context.pace.patience() && !own.equals(context.addressOf(seat)));
     }
 
     /** Whether its last report still stands. A connection that is made again may lead to another process. */

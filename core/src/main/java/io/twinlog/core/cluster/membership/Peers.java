@@ -1,24 +1,30 @@
 package io.twinlog.core.cluster.membership;
 
 import io.twinlog.core.cluster.Seat;
-import io.twinlog.core.cluster.messages.Roster;
+import io.twinlog.core.cluster.messages.PeerMessage.ChangeSeats;
+import io.twinlog.core.cluster.messages.Vouching;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The other nodes that have a seat or may be about to, by name. */
 public final class Peers {
+    /** Wall clocks that are further apart disagree. */
+    public static final Duration MOST_SKEW = Duration.ofSeconds(5);
+
     private static final int MAX_PEERS = 4 * Seat.MAX_SEATS;
 
     private final Context context;
     private final Map<String, Peer> peers = new TreeMap<>();
     private List<String> invited = List.of();
     private long invitedUntil;
-    private @Nullable Roster foreseen;
 
     public Peers(Context context) {
         this.context = context;
@@ -43,14 +49,22 @@ public final class Peers {
     }
 
     /**
-     * Looks for the seats of a roster that is in the log, but not in the tables that a restart found. The voters that can
-     * commit it again may be among them.
+     * Only a leader can record that a seat has moved, and the disks may elect none until that seat has answered. So without
+     * a leader, the order alone says where a silent seat is.
      */
-    public void foresee(Roster logged) {
-        foreseen = logged;
-        Stream.of(logged.outgoing(), logged.seats(), logged.moved())
-                .flatMap(List::stream)
-                .forEach(seat -> context.meet(seat.name(), seat.address()));
+    public void followMoves(ChangeSeats order, boolean led) {
+        List<Seat> moving = order.seats().stream()
+                .filter(seat ->
+                        !seat.name().equals(context.name()) && !order.staying().contains(seat.name()))
+                .filter(seat -> context.isRedirectedTo(seat) || (!led && isSilentElsewhere(seat)))
+                .toList();
+        if (!moving.isEmpty() && order.from().equals(Seat.names(order.seats()))) {
+            context.redirect(moving);
+        }
+    }
+
+    private boolean isSilentElsewhere(Seat seat) {
+        return !get(seat.name()).inTouch() && !context.addressOf(seat.name()).equals(seat.address());
     }
 
     /** The others in the roster. */
@@ -111,16 +125,40 @@ public final class Peers {
         return best.isEmpty() ? all : best;
     }
 
-    /** The middle one of this node's wall clock and those that it is told, so that a minority of them may be wrong. */
+    /** The time by most wall clocks. If they do not agree it is the earliest, since an epoch that is ahead outranks later ones. */
     public long wallMillis() {
-        long[] clocks = LongStream.concat(
-                        LongStream.of(context.ports.clock().wallMillis()),
-                        heard().stream()
-                                .mapToLong(peer -> peer.report().vouching().wallMillis())
-                                .filter(millis -> millis != 0))
+        long[] clocks = wallClocks();
+        return clocks[agree(clocks) ? clocks.length / 2 : 0];
+    }
+
+    public boolean clocksAgree() {
+        return agree(wallClocks());
+    }
+
+    private static boolean agree(long[] clocks) {
+        int half = clocks.length / 2;
+        return IntStream.range(half, clocks.length)
+                .anyMatch(last -> clocks[last] - clocks[last - half] <= MOST_SKEW.toMillis());
+    }
+
+    /** This node's and those that it is told, in order. */
+    private long[] wallClocks() {
+        LongStream told = heard().stream()
+                .filter(peer -> peer.report().vouching().wallMillis() != 0)
+                .mapToLong(peer -> peer.report().vouching().wallMillis()
+                        + TimeUnit.NANOSECONDS.toMillis(context.now() - peer.heardAt()));
+        return LongStream.concat(LongStream.of(context.ports.clock().wallMillis()), told)
                 .sorted()
                 .toArray();
-        return clocks[clocks.length / 2];
+    }
+
+    /** The highest {@link Context#epochAbove} of the nodes in reach. */
+    public long epochAbove() {
+        return heard().stream()
+                .map(peer -> peer.report().vouching())
+                .filter(Vouching::boundsEpochs)
+                .mapToLong(Vouching::forgottenEpoch)
+                .reduce(context.epochAbove(), Math::max);
     }
 
     public void forgetOtherClusters() {
@@ -128,7 +166,7 @@ public final class Peers {
     }
 
     public List<String> seatsAndForeseen() {
-        return Stream.concat(context.roster().allSeats().stream(), newestRoster().allSeats().stream())
+        return Stream.concat(context.roster().allSeats().stream(), context.newestRoster().allSeats().stream())
                 .distinct()
                 .toList();
     }
@@ -139,12 +177,8 @@ public final class Peers {
      */
     public List<String> seatsNotRemoved() {
         return context.roster().allSeats().stream()
-                .filter(newestRoster().allSeats()::contains)
+                .filter(context.newestRoster().allSeats()::contains)
                 .toList();
-    }
-
-    private Roster newestRoster() {
-        return foreseen != null && foreseen.revision() > context.roster().revision() ? foreseen : context.roster();
     }
 
     private List<String> seatsAndInvited() {

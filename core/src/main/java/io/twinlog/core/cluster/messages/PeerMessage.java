@@ -155,21 +155,13 @@ public sealed interface PeerMessage {
     }
 
     /** @param epochAbove the operator's bound on the epochs that have been used, or zero */
-    record DeclareLost(long id, long epoch, List<String> seats, long epochAbove) implements Order {
-        public DeclareLost(long id, long epoch, List<String> seats) {
-            this(id, epoch, seats, 0);
-        }
-    }
+    record DeclareLost(long id, long epoch, List<String> seats, long epochAbove) implements Order {}
 
     /**
      * @param from the seats when the order was given, so that a late copy of it undoes nothing
      * @param staying the seats whose addresses were only copied from some node's status, and so are no moves
      */
-    record ChangeSeats(long id, List<String> from, List<Seat> seats, List<String> staying) implements Order {
-        public ChangeSeats(long id, List<String> from, List<Seat> seats) {
-            this(id, from, seats, List.of());
-        }
-    }
+    record ChangeSeats(long id, List<String> from, List<Seat> seats, List<String> staying) implements Order {}
 
     record OrderReply(long id, boolean finished, OrderResult result) implements PeerMessage {}
 

@@ -15,7 +15,8 @@ import java.util.List;
  * @param wantedEntry an index that the leader's log must reach before this disk's doubt can end, or zero
  * @param eraEnds the last entry of the sender's log before each era that it has entered
  * @param wallMillis the sender's clock while it knows no lock manager, and otherwise zero
- * @param forgottenEpoch the highest epoch that the sender's machine has known, if that is above its roster's, or zero
+ * @param forgottenEpoch the highest epoch that the sender's machine or operator has known, or zero if its roster says as much
+ * @param boundsEpochs whether an operator has told the sender the highest epoch that was used
  * @param told false if the sender runs release 0.4, and says none of this
  */
 public record Vouching(
@@ -27,6 +28,7 @@ public record Vouching(
         List<Position> eraEnds,
         long wallMillis,
         long forgottenEpoch,
+        boolean boundsEpochs,
         boolean told) {
     private static final int CONFIRMED = 1;
     /** Most reports have no eras and no clock, and full links need every byte. */
@@ -36,12 +38,14 @@ public record Vouching(
     private static final int HAS_EPOCH = 8;
     private static final int SPEAKS_FOR_MAJORITY = 16;
     private static final int TRUSTS_DISKS = 32;
+    private static final int BOUNDS_EPOCHS = 64;
 
     void write(ByteSink out) {
         boolean hasMore = !eraEnds.isEmpty() || wallMillis != 0;
         out.writeByte((confirmed ? CONFIRMED : 0)
                 | (speaksForMajority ? SPEAKS_FOR_MAJORITY : 0)
                 | (trustsDisks ? TRUSTS_DISKS : 0)
+                | (boundsEpochs ? BOUNDS_EPOCHS : 0)
                 | (hasMore ? HAS_MORE : 0)
                 | (hearsay ? HEARSAY : 0)
                 | (forgottenEpoch != 0 ? HAS_EPOCH : 0));
@@ -57,7 +61,7 @@ public record Vouching(
     /** A node of 0.4.0 does not say. Its doubt is over once it has caught up with a leader. */
     static Vouching read(ByteSource in, Standing standing) {
         if (!in.hasRemaining()) {
-            return new Vouching(standing.diskCaughtUp(), false, false, false, 0, List.of(), 0, 0, false);
+            return new Vouching(standing.diskCaughtUp(), false, false, false, 0, List.of(), 0, 0, false, false);
         }
         int flags = in.readByte();
         boolean hasMore = (flags & HAS_MORE) != 0;
@@ -70,6 +74,7 @@ public record Vouching(
                 hasMore ? in.readList(RaftCodec::readPosition) : List.of(),
                 hasMore ? in.readLong() : 0,
                 (flags & HAS_EPOCH) != 0 ? in.readVarLong() : 0,
+                (flags & BOUNDS_EPOCHS) != 0,
                 true);
     }
 }

@@ -10,6 +10,7 @@ import io.twinlog.core.cluster.MemoryMachine;
 import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.cluster.disk.DiskTables;
+import io.twinlog.core.cluster.disk.Era;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Group;
 import io.twinlog.core.cluster.membership.Peer;
@@ -114,19 +115,19 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         return context.founded() && context.levels.isLive() ? context.clusterId() : 0;
     }
 
-    /** Grows with each new epoch and each change of the seats. */
+    /** Changes with each new epoch and each change of the seats. */
     public long rosterRevision() {
-        return context.roster().revision();
+        return context.newestRoster().revision();
     }
 
     @Override
     public List<String> seatAddresses() {
-        return context.roster().allSeats().stream().map(context::addressOf).toList();
+        return seats().stream().map(Seat::address).toList();
     }
 
     @Override
     public List<Seat> seats() {
-        return context.roster().allSeats().stream()
+        return context.newestRoster().allSeats().stream()
                 .map(seat -> new Seat(seat, context.addressOf(seat)))
                 .toList();
     }
@@ -201,8 +202,20 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     /** Takes the operator's word that silent seats have lost their memory. If that loses the majority, the epoch ends. */
     public void declareLost(List<String> seats, Consumer<OrderResult> done) {
+        declareLost(seats, 0, done);
+    }
+
+    /** @param epochAbove the highest epoch that the operator knows to have been used, or zero */
+    public void declareLost(List<String> seats, long epochAbove, Consumer<OrderResult> done) {
+        context.noteEpochAbove(epochAbove);
         long epoch = context.roster().epoch().number();
-        order(new DeclareLost(context.newId(), epoch, seats), DECLARE_LOST_LIMIT, result -> {
+        order(new DeclareLost(context.newId(), epoch, seats, epochAbove), DECLARE_LOST_LIMIT, result -> {
+            long reached = context.roster().epoch().number();
+            if (result.done() && reached <= epochAbove) {
+                done.accept(new OrderResult(
+                        false, true, "the cluster went on before it heard of --epoch-above, in epoch " + reached));
+                return;
+            }
             if (result.done() && hasBegunEraSince(epoch)) {
                 done.accept(
                         new OrderResult(
@@ -228,7 +241,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     private boolean hasBegunEraSince(long epoch) {
         return context.roster().epoch().number() > epoch
-                && context.roster().epoch().cause().equals(Steward.CAUSE_OF_AN_ERA);
+                && context.roster().epoch().cause().equals(Era.CAUSE);
     }
 
     /** Tells a seat that was removed from a name that is mistyped, as far as this node remembers. */
@@ -238,7 +251,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     /** Makes these the cluster's seats. New ones must be running. A known name with a new address moves that seat. */
     public void changeSeats(List<Seat> seats, Consumer<OrderResult> done) {
-        changeSeats(Seat.names(context.roster().seats()), seats, List.of(), done);
+        changeSeats(Seat.names(context.newestRoster().seats()), seats, List.of(), done);
     }
 
     /**
@@ -504,8 +517,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
                     () -> lost.seats().stream().anyMatch(new DiskWaits(context, node)::waitsFor),
                     timeLimit,
                     done);
-        } else if (participant instanceof SeatedNode node
-                && context.roster().epoch().number() != 0) {
+        } else if (participant instanceof SeatedNode node && context.founded()) {
             node.orders.add(order, () -> false, timeLimit, done);
         } else {
             done.accept(new OrderResult(false, "give this order to a node that has a seat in a running cluster"));

@@ -1,5 +1,7 @@
 package io.twinlog.core.cluster.roles;
 
+import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.cluster.disk.Era;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
@@ -63,7 +65,9 @@ final class DiskWaits {
                 .map(Map.Entry::getKey)
                 .collect(Collectors.joining(", "));
         String seats = String.join(", ", awaited);
-        String command = "twinlog seats lost " + String.join(" ", awaited);
+        String clocks = Era.obstacle(peers);
+        String command = "twinlog seats lost " + String.join(" ", awaited) + (clocks.isEmpty() ? "" : ". But " + clocks)
+                + moves(awaited);
         if (bySeat.values().stream().anyMatch(testimony -> testimony.trust() != Trust.SOUND)) {
             return known + ". " + seats + " may hold commits that the disks of " + waiting
                     + " lack. Bring them back, or give up any such commits with: " + command;
@@ -73,6 +77,15 @@ final class DiskWaits {
                 + " Bringing back " + seats
                 + " ends the wait. So does this command, which loses nothing unless a data folder is an old copy or"
                 + " the wrong one: " + command;
+    }
+
+    /** A seat that is heard from another address is still answered at the old one. */
+    private String moves(List<String> awaited) {
+        return awaited.stream()
+                .flatMap(seat -> peers.get(seat).otherAddress().map(address -> new Seat(seat, address)).stream())
+                .map(seat -> ". If %1$s has moved, run instead: twinlog seats replace %1$s %2$s"
+                        .formatted(seat.name(), seat))
+                .collect(Collectors.joining());
     }
 
     private String others(Trust trust, String label) {

@@ -21,6 +21,7 @@ import io.twinlog.core.cluster.messages.DiskPhase;
 import io.twinlog.core.cluster.messages.PeerMessage;
 import io.twinlog.core.cluster.messages.PeerMessage.BadCheckpoint;
 import io.twinlog.core.cluster.messages.PeerMessage.Beacon;
+import io.twinlog.core.cluster.messages.PeerMessage.ChangeSeats;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPart;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPull;
 import io.twinlog.core.cluster.messages.PeerMessage.Consensus;
@@ -364,6 +365,7 @@ final class SeatedNode implements Participant {
         unledSince = members.led() ? Long.MAX_VALUE : Math.min(unledSince, context.now());
         if (members.led() && disk.testimony().awaited().isEmpty()) {
             orders.onServing();
+            context.forgetEpochAbove();
         }
         // An ordinary failover needs no gossip, and is quicker without it.
         boolean stuck = context.now() - unledSince > context.pace.heartbeat();
@@ -455,10 +457,16 @@ final class SeatedNode implements Participant {
             carryOut(order, orders::onReply);
         } else if (leader != null) {
             context.send(leader, Lane.CONTROL, order);
+        } else if (order instanceof ChangeSeats change) {
+            peers.followMoves(change, false);
+            peers.expected().forEach(peer -> context.send(peer.seat, Lane.CONTROL, order));
         }
     }
 
     private void carryOut(Order order, Consumer<OrderReply> reply) {
+        if (order instanceof ChangeSeats change) {
+            peers.followMoves(change, members.diskLeader() != null);
+        }
         DiskMember member = disk.member();
         if (member != null && member.group.raft.isLeader()) {
             reply.accept(steward.carryOut(order, member, standing()));

@@ -105,7 +105,7 @@ final class StatusView {
     }
 
     ClusterStatus status() {
-        Roster roster = context.roster();
+        Roster roster = context.newestRoster();
         Map<String, Report> reports = new TreeMap<>();
         reports.put(context.name(), node.report());
         node.peers.seated().stream()

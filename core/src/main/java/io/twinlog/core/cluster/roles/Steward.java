@@ -35,7 +35,6 @@ import org.slf4j.Logger;
 
 /** The disk leader's changes to the roster: it starts epochs, and carries out the operator's orders. */
 final class Steward {
-    static final String CAUSE_OF_AN_ERA = "the disks went on from what may be old copies";
 
     private static final Logger LOG = NodeLog.of(Steward.class);
     private static final int FEWEST_SEATS_TO_SKIP = 3;
@@ -109,7 +108,7 @@ final class Steward {
             return waiting(
                     order, "a majority of the memory group may be up even without those seats, so nothing was reset");
         }
-        reset(disk, lowestEpochAfterLoss(disk, own), cause);
+        reset(disk, Math.max(lowestEpochAfterLoss(disk, own), order.epochAbove() + 1), cause);
         return waiting(order, "a new epoch needs a majority of the seats to answer");
     }
 
@@ -213,7 +212,7 @@ final class Steward {
                             false,
                             seat.name() + " still runs at " + answeringAs + ": stop it first, or use a new name");
         }
-        // This node may have the new address from its settings alone, which tell the others nothing.
+        // This node may have the new address only from its settings or the order, which tell the others nothing.
         boolean unrecorded = order.from().equals(Seat.names(order.seats())) && isElsewhereInRoster(seat);
         return unrecorded || (answeringAs == null && !inUse) ? proposeMove(order, seat, disk) : null;
     }
@@ -280,7 +279,7 @@ final class Steward {
     /** The memory tables and the roster that gossip has spread may be ahead of every disk, so the era replaces both. */
     private void beginEra(DiskMember disk) {
         long first = Era.firstNumber(disk.group.raft.term());
-        Roster next = afterReset(disk.tables.header().roster(), first, CAUSE_OF_AN_ERA);
+        Roster next = afterReset(disk.tables.header().roster(), first, Era.CAUSE);
         if (next != null) {
             long revision =
                     Math.max(first, Math.max(next.revision(), context.roster().revision() + 1));
@@ -298,8 +297,10 @@ final class Steward {
         if (own.up() || !disk.rebooted() || roster.seats().size() < FEWEST_SEATS_TO_SKIP) {
             return 0;
         }
-        long seconds = (peers.wallMillis() - roster.epoch().beganAtMillis()) / 1000;
-        return roster.epoch().number() + Math.clamp(seconds, 0, MOST_SKIPPED_SECONDS);
+        long now = peers.wallMillis();
+        long seconds = (now - roster.epoch().beganAtMillis()) / 1000;
+        // An epoch that passed the time in milliseconds would outrank the next era.
+        return Math.min(now, roster.epoch().number() + Math.clamp(seconds, 0, MOST_SKIPPED_SECONDS));
     }
 
     private void reset(DiskMember disk, long lowestEpoch, String cause) {
@@ -314,7 +315,7 @@ final class Steward {
         if (!roster.hasMajority(seat -> !voterOf(seat).equals(Roster.dead(seat)))) {
             return null;
         }
-        long number = Math.max(context.roster().epoch().number() + 1, lowestEpoch);
+        long number = Math.max(Math.max(context.roster().epoch().number(), peers.epochAbove()) + 1, lowestEpoch);
         Coverage.EPOCH_PROPOSED.mark();
         LOG.info("Proposing epoch {}, because {}", number, cause);
         Configuration voters = new Configuration(votersOf(roster.seats()), votersOf(roster.outgoing()));

@@ -3,6 +3,8 @@ package io.twinlog.simulation.checks;
 import io.twinlog.checker.history.Downtime;
 import io.twinlog.checker.history.History;
 import io.twinlog.checker.history.Seating;
+import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.core.cluster.disk.Era;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.SimulatedNode.Life;
 import io.twinlog.simulation.world.Time;
@@ -27,7 +29,6 @@ import java.util.stream.Stream;
  */
 public final class Epochs implements SimulatedNode.Observer {
     private static final long FOREVER = Long.MAX_VALUE;
-    private static final long LEAST_JUMP_OF_AN_ERA = 1000;
 
     private static final class NodeProcess {
         final String seat;
@@ -54,6 +55,7 @@ public final class Epochs implements SimulatedNode.Observer {
     private final NavigableMap<Long, Long> beginnings = new TreeMap<>();
 
     private final Set<Long> served = new HashSet<>();
+    private final Set<Long> firstOfAnEra = new HashSet<>();
 
     public Epochs(World world) {
         this.world = world;
@@ -75,6 +77,10 @@ public final class Epochs implements SimulatedNode.Observer {
                 throw new AssertionError(process.seat + " went back from epoch " + process.epoch + " to " + epoch);
             }
             beginnings.putIfAbsent(epoch, world.now());
+            ClusterStatus status = life.node().cluster().status();
+            if (status.resetCause().equals(Era.CAUSE)) {
+                firstOfAnEra.add(status.epoch());
+            }
             process.epoch = epoch;
             process.up = false;
         }
@@ -100,7 +106,7 @@ public final class Epochs implements SimulatedNode.Observer {
             Map.Entry<Long, Long> next = beginnings.higherEntry(epoch);
             if (next == null) {
                 checkNeverLost(epoch, began, seatings);
-            } else if (served.contains(epoch) || next.getKey() - epoch < LEAST_JUMP_OF_AN_ERA) {
+            } else if (served.contains(epoch) || !firstOfAnEra.contains(next.getKey())) {
                 checkLost(epoch, began, next.getValue(), seatings, history);
             }
         });

@@ -43,6 +43,7 @@ public final class Operator {
     private List<SimulatedNode> outgoing = List.of();
     private @Nullable SimulatedNode moving;
     private boolean founded;
+    private long highestEpoch = 1;
 
     public Operator(SimulatedCluster cluster, Dice dice) {
         this.cluster = cluster;
@@ -50,6 +51,12 @@ public final class Operator {
         this.dice = dice;
         this.seated = cluster.nodes().stream().filter(node -> !node.isReplica()).toList();
         this.anchor = dice.pick(seated);
+        cluster.observe(new SimulatedNode.Observer() {
+            @Override
+            public void passEnded(SimulatedNode.Life life) {
+                highestEpoch = Math.max(highestEpoch, life.node().engine().epoch());
+            }
+        });
         beginSeating();
     }
 
@@ -173,7 +180,9 @@ public final class Operator {
             return;
         }
         heldDown.addAll(dead);
-        var _ = cluster.declareLost(dice.pick(awake), dead)
+        SimulatedNode asked = dice.pick(awake);
+        boolean needsEpoch = asked.node().cluster().status().waitingFor().contains("--epoch-above");
+        var _ = cluster.declareLost(asked, dead, needsEpoch ? highestEpoch : 0)
                 .thenAccept(result -> world.after(0, () -> {
                     if (result.done()) {
                         world.trace().mark(SeedCoverage.SEATS_DECLARED_LOST);
@@ -234,24 +243,6 @@ public final class Operator {
         moving = node;
         start(node);
         order(seated);
-        world.after(RETRY, () -> restartAllIfAwaited(node));
-    }
-
-    /** Seats that cannot go on without the one that moves cannot commit its address. Only their settings can tell them. */
-    private void restartAllIfAwaited(SimulatedNode node) {
-        if (moving != node) {
-            return;
-        }
-        if (awakeSeats().stream()
-                .anyMatch(seat -> seat.node().cluster().status().awaitedSeats().contains(node.name()))) {
-            listSeatsInSettings(inService());
-            List<SimulatedNode> running =
-                    inService().stream().filter(SimulatedNode::running).toList();
-            running.forEach(SimulatedNode::kill);
-            running.forEach(this::start);
-        } else {
-            world.after(RETRY, () -> restartAllIfAwaited(node));
-        }
     }
 
     private void order(List<SimulatedNode> next) {
@@ -297,6 +288,7 @@ public final class Operator {
                     SimulatedCluster.seats(seated),
                     was.replica(),
                     was.diskRestored(),
+                    was.epochAbove(),
                     was.trustDisks(),
                     was.timing(),
                     was.loss(),

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.OrderResult;
+import io.twinlog.core.cluster.disk.Era;
 import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.FeatureLevel;
@@ -525,21 +526,61 @@ class DisksTest {
     @ParameterizedTest
     @ValueSource(longs = {-3_600_000, 3_600_000})
     void aRestoreGoesByMostClocks(long foundersError) {
-        ToyCluster all = agedCluster();
-        all.nodes.forEach(ToyNode::kill);
-        Disk.Image backup = all.nodes.getFirst().tableDisk.image();
-        for (ToyNode node : all.nodes) {
-            node.logDisk.wipe();
-            node.tableDisk.restore(backup);
-            writeWithATool(all, node, RestoreMark.batch(FeatureLevel.HIGHEST));
-        }
-        all.ledger = new Ledger();
+        ToyCluster all = restoreWithTheLastFolderAbove(0);
         all.nodes.getFirst().host.jumpWallClock(foundersError);
 
         all.nodes.forEach(ToyNode::start);
 
         all.awaitReady(all.nodes);
         assertThat(all.leader().epoch() - all.nodes.getLast().task.wallMillis()).isBetween(-10_000L, 0L);
+    }
+
+    @Test
+    void aRestoreBeginsAboveTheEpochThatAnyFolderWasGiven() {
+        ToyCluster all = restoreWithTheLastFolderAbove(Era.HIGHEST_BOUND);
+        all.nodes.getLast().start();
+        all.world.runFor(SECOND);
+        all.nodes.getLast().cutPower();
+
+        all.nodes.forEach(ToyNode::start);
+
+        all.awaitReady(all.nodes);
+        assertThat(all.leader().epoch()).isGreaterThan(Era.HIGHEST_BOUND);
+    }
+
+    @Test
+    void aRestoreWaitsForAnEpochIfNoMajorityOfTheClocksAgrees() {
+        ToyCluster all = restoreWithTheLastFolderAbove(0);
+        ToyNode right = all.nodes.getLast();
+        all.nodes.get(0).host.jumpWallClock(60_000);
+        all.nodes.get(1).host.jumpWallClock(66_000);
+        all.nodes.forEach(ToyNode::start);
+        all.world.runFor(10 * SECOND);
+        assertThat(all.nodes)
+                .allMatch(node -> node.cluster.status().waitingFor().contains("--epoch-above"));
+
+        right.settings = right.settings.withEpochAbove(100);
+        right.restart();
+
+        all.awaitReady(all.nodes);
+        assertThat(all.leader().epoch() - right.task.wallMillis()).isBetween(-10_000L, 0L);
+    }
+
+    private static ToyCluster restoreWithTheLastFolderAbove(long epoch) {
+        ToyCluster all = agedCluster();
+        all.nodes.forEach(ToyNode::kill);
+        Disk.Image backup = all.nodes.getFirst().tableDisk.image();
+        for (ToyNode node : all.nodes) {
+            node.logDisk.wipe();
+            node.tableDisk.restore(backup);
+            writeWithATool(
+                    all,
+                    node,
+                    RestoreMark.withEpochAbove(
+                            RestoreMark.batch(FeatureLevel.HIGHEST), node == all.nodes.getLast() ? epoch : 0));
+        }
+        all.ledger = new Ledger();
+        return all;
     }
 
     @Test

@@ -9,6 +9,8 @@ import io.twinlog.core.cluster.Seat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Orders to change the seats that are mistaken, out of date, or given at a bad time. */
 class SeatOrdersTest {
@@ -87,6 +89,37 @@ class SeatOrdersTest {
         assertThat(result.done()).as(result.message() + all.nodes).isTrue();
         all.await("a spare node", () -> first.cluster.status().mayLoseOne(), 30 * SECOND);
         all.expectAgreement(all.nodes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMoveEndsTheWaitForASeatThatRunsAtAnotherAddress(boolean withDisk) {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode first = all.nodes.getFirst();
+        all.nodes.forEach(ToyNode::cutPower);
+        ToyNode old = all.nodes.removeLast();
+        ToyNode moved = new ToyNode(all, "elsewhere");
+        // Its old machine runs on, and refuses connections.
+        old.host.setPowered(true);
+        if (withDisk) {
+            moved.logDisk.restore(old.logDisk.image());
+            moved.tableDisk.restore(old.tableDisk.image());
+        }
+        List<Seat> seats = List.of(first.seat(), all.nodes.getLast().seat(), new Seat("n3", moved.host.address()));
+        moved.settings = ClusterSettings.defaults("n3", seats);
+        all.nodes.add(moved);
+        all.nodes.forEach(ToyNode::start);
+        all.world.runFor(10 * SECOND);
+        assertThat(first.cluster.status().waitingFor()).contains("twinlog seats replace n3 " + seats.getLast());
+
+        OrderResult result = all.order(done -> first.cluster.changeSeats(seats, done), first);
+
+        assertThat(result.done()).as(result.message()).isTrue();
+        all.awaitReady(all.nodes);
+        // The tables may lack the move now, and the settings still do.
+        all.nodes.forEach(ToyNode::cutPower);
+        all.nodes.forEach(ToyNode::start);
+        all.awaitReady(all.nodes);
     }
 
     @Test

@@ -5,12 +5,15 @@ import static io.twinlog.client.Terms.value;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
 import io.twinlog.client.WatchEvent;
+import io.twinlog.core.cluster.ClusterSettings.Sizes;
+import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.ErrorCode;
@@ -175,16 +178,87 @@ class ExpiryTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "t1-folders-of-0-4-have-no-time", failsWith = "a row with an hour to live")
     void clocksThatComeBackAYearAheadChangeNothingBelowLevel4() {
+        flushEachEntry();
         putFor(DISK, "a", 3600);
+        startOnFoldersWithNoTime(YEAR_MILLIS);
+        assertThat(count(DISK, "a")).as("a row with an hour to live").isOne();
+
+        failOver();
+        reset();
+        assertGoesWithinASecondOf(putFor(MEMORY, "brief", 2), MEMORY, "brief");
+        assertThat(count(DISK, "a")).isOne();
+    }
+
+    @Test
+    void rowsWithNoStoredTimeGoOnceTheClockIsConfirmed() {
+        flushEachEntry();
+        long due = putFor(DISK, "a", 30);
+        putFor(DISK, "overdue", 3);
+        startOnFoldersWithNoTime(0);
+        cluster.runFor(5 * SECOND);
+        assertThat(count(DISK, "overdue")).isOne();
+
+        cluster.await("the clock is confirmed", this::confirmClock);
+        reset();
+
+        assertGoesWithinASecondOf(due, DISK, "a");
+        assertThat(count(DISK, "overdue")).isZero();
+        assertThat(cluster.nodes())
+                .noneMatch(node -> node.node().engine().inspect().clockUnconfirmed());
+    }
+
+    @Test
+    void clocksThatWerePutRightDoNotConfirmTheTimeThatTheyGaveBefore() {
+        flushEachEntry();
+        long due = putFor(DISK, "a", 30);
+        startOnFoldersWithNoTime(YEAR_MILLIS);
+        cluster.nodes().forEach(node -> node.host().jumpWallClock(-YEAR_MILLIS));
         cluster.runFor(SECOND);
-        cluster.nodes().forEach(SimulatedNode::cutPower);
-        cluster.nodes().forEach(OldFolders::age);
+        assertThatThrownBy(this::confirmClock).hasMessageContaining("Stop every node");
+
+        reset();
+        cluster.await("the clock is confirmed", this::confirmClock);
+
+        assertGoesWithinASecondOf(due, DISK, "a");
+    }
+
+    @Test
+    void aRowThatWasWrittenByUnconfirmedSlowClocksGetsItsWholeTime() {
+        flushEachEntry();
+        putFor(DISK, "a", 30);
+        startOnFoldersWithNoTime(-YEAR_MILLIS);
+        long due = putFor(DISK, "new", 30);
         cluster.nodes().forEach(node -> node.host().jumpWallClock(YEAR_MILLIS));
+
+        reset();
+        cluster.await("the clock is confirmed", this::confirmClock);
+
+        assertGoesWithinASecondOf(due, DISK, "new");
+    }
+
+    /** Otherwise the log could bring the stored time back. */
+    private void flushEachEntry() {
+        Sizes sizes = new Sizes(1 << 20, 1 << 16, 1 << 20, 1 << 20, 1, 1 << 20);
+        cluster.nodes()
+                .forEach(node -> node.setSettings(
+                        new NodeSettings(node.settings().cluster().with(sizes), settings())));
+        reset();
+    }
+
+    private void startOnFoldersWithNoTime(long clocksAheadMillis) {
+        cluster.runFor(SECOND);
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.nodes().forEach(OldFolders::age);
+        cluster.nodes().forEach(node -> node.host().jumpWallClock(clocksAheadMillis));
         reset();
         cluster.runFor(SECOND);
-        assertThat(count(DISK, "a")).as("a row with an hour to live").isOne();
+        assertThat(cluster.nodes())
+                .allMatch(node -> node.node().engine().inspect().clockUnconfirmed());
+    }
+
+    private boolean confirmClock() {
+        return manager().node().engine().inspect().confirmClock();
     }
 
     @ParameterizedTest
