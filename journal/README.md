@@ -9,6 +9,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [Voters with no disk](diskless-voters.md)
 - [Evidence of a death](deaths.md)
 - [When to reset the memory tables](resets.md)
+- [Clocks and epochs](clocks-and-epochs.md)
 - [Exposing an old disk](old-disks.md)
 - [Two policies for a restarted disk](restarted-disks.md)
 - [Telling a bad block from a disk that is only away](bad-blocks.md)

@@ -12,13 +12,8 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [With a thousand clients in one process, calls end late](j8-a-thousand-clients-end-calls-late.md) | Open |
 | [A committed HTTP write is told "unknown" when its answer has no room](k11-http-answer-without-room.md) | Open |
 | [A late answer's names are not known if no node gives them](s9-late-names-that-no-node-gives.md) | Partly fixed |
-| [Below feature level 4, a wall clock that comes back ahead expires disk rows](t1-folders-of-0-4-have-no-time.md) | Open |
-| [After a restore, a new Java client keeps to the seat that was left behind](a-new-client-keeps-to-the-seat-left-behind.md) | Open |
-| [A node that returns alone names the seats of long ago](old-seats-after-a-kill.md) | Open |
 | [A seat that missed a change back on 0.4.0 never rejoins after an era](seats-that-changed-back-on-0-4.md) | Open |
 | [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | An assumption |
-| [One fast clock made the next era lower](h3-one-fast-clock-lowers-the-next-era.md) | Partly fixed |
-| [One slow clock made versions fall after a restore](h3-one-slow-clock-after-a-restore.md) | Partly fixed |
 | [Two histories shared their terms and revisions](h4-two-histories-share-their-counters.md) | Fixed |
 | [After a power cut, a bad bit passed for a torn tail](h8-bad-bit-passes-for-a-torn-tail.md) | Fixed |
 | [Many transactions of 300 reads collapsed](n18-transactions-of-300-reads-collapse.md) | Partly fixed |
@@ -29,7 +24,6 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A torn row that held a copy of a log passed for damage](a-stored-log-passes-for-damage.md) | Partly fixed |
 | [A node that gets SIGTERM while it starts exits with 143](early-sigterm-exits-with-143.md) | Partly fixed |
 | [Epochs were used again after every machine booted from a snapshot](epochs-after-secret-snapshots.md) | An assumption |
-| [A move of a seat was done and not recorded](seat-move-is-not-recorded.md) | Partly fixed |
 | [At feature level 3, a node that missed its verdict served its wrong row](verdicts-are-missed-at-level-3.md) | Fixed |
 | [A crowd of devices kept a busy broker working for those that had given up](b1-a-crowd-outwaits-its-own-connects.md) | Fixed |
 | [Connected clients lost messages while Twinlog was down](b1-connected-clients-depend-on-twinlog.md) | Fixed |
@@ -345,3 +339,11 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A stop that was forced by a second signal left a majority of folders trusted](a-second-signal-leaves-folders-trusted.md) | Fixed |
 | [Folders that a majority left on its old machines pass for current](folders-left-on-the-old-machines.md) | Fixed |
 | [Restored founders did not wait for a listed seat whose name they had once seen](restored-founders-pass-over-known-names.md) | Fixed |
+| [A move of a seat was done and not recorded](seat-move-is-not-recorded.md) | Fixed |
+| [One fast clock made the next era lower](h3-one-fast-clock-lowers-the-next-era.md) | Fixed |
+| [One slow clock made versions fall after a restore](h3-one-slow-clock-after-a-restore.md) | Fixed |
+| [On data of 0.4.0, a wall clock that came back ahead expired disk rows](t1-folders-of-0-4-have-no-time.md) | Fixed |
+| [A node that returns alone named the seats of long ago](old-seats-after-a-kill.md) | Fixed |
+| [After a restore, a new Java client kept to the seat that was left behind](a-new-client-keeps-to-the-seat-left-behind.md) | Fixed |
+| [After 31 amendments, the era of former seats prevailed](a-long-lineage-forgets-its-seats.md) | Fixed |
+| [No command ended the wait for a seat that had moved](a-wait-for-a-moved-seat.md) | Fixed |

@@ -12,5 +12,5 @@
 
 A machine that has not rebooted also [remembers the last epoch](h3-one-fast-clock-lowers-the-next-era.md), which `theEpochRisesThoughEveryClockWentBackBetweenTwoRestores` shows.
 
-**What cannot be fixed.** If most clocks go back between two restores from the same files, and every machine is new or has rebooted, the second epoch can be below the first. The second restore has the same files and no other witness, so only its clocks tell it from the first.
-A random epoch would be new, but lower half of the time. `ErasTest.theEpochRisesThoughEveryClockWentBackAndEveryMachineRebooted` is expected to fail.
+If most clocks go back between two restores from the same files, and every machine is new or has rebooted, [only the operator can tell the two apart](../clocks-and-epochs.md#what-no-rule-can-do).
+`--epoch-above` does so: `ErasTest.theEpochRisesThoughEveryClockWentBackAndEveryMachineRebooted` and `DisksTest.aRestoreBeginsAboveTheEpochThatAnyFolderWasGiven`.

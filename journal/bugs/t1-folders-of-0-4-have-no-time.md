@@ -1,10 +1,14 @@
-# Below feature level 4, a wall clock that comes back ahead expires disk rows (open)
+# On data of 0.4.0, a wall clock that came back ahead expired disk rows
 
 - **Found by** a review of the fix for [clocks that come back ahead together](t1-most-clocks-come-back-ahead.md).
-- **How it showed.** A cluster at level 3 was reset with its clocks a year ahead, and a row with an hour to live was deleted. The same holds for the first start of 0.5.0 on folders or a backup that 0.4.0 wrote last. The manual of 0.4.0 says so.
+- **How it showed.** A cluster started on folders or a backup that 0.4.0 wrote last, with its clocks a year ahead. A row with an hour to live was deleted.
 - **Cause.** Release 0.4.0 stores deadlines, and the lead of the cluster's time over one wall clock. It stores no time.
-- **Fix.** None is possible for data that 0.4.0 wrote. A row that is due at some moment, on a node whose clock says a year later, may have been written a minute ago with an hour to live, or a year ago.
-  The files and the clock are the same in both cases. The only safe rule is to begin at a time before every possible write, and the old rows would then be late by decades.
-  While a seat still runs 0.4.0, the time cannot be stored either: that seat could not read the entry, and would go by its own wall clock if it led.
-- **Test.** `ExpiryTest.clocksThatComeBackAYearAheadChangeNothingBelowLevel4`, which is expected to fail.
-- **Cost.** None. A rolling upgrade has no reset, and stores the time as soon as the level rises.
+  A row that was written a minute ago and meets a wrong clock looks just like one that was written a year ago, so only a person can tell.
+- **Fix.** The time still starts from the wall clocks, and is stored as unconfirmed. No user's disk row expires until `twinlog clock confirm`.
+  Until then a reset may take the time back to the wall clocks, but never forward. The command is refused if the time is ahead of the clocks that it vouches for.
+- **Test.** In `ExpiryTest`: `clocksThatComeBackAYearAheadChangeNothingBelowLevel4`, and the three after it.
+- **Cost.** One command after the first start on such data, if it has a disk table whose rows expire. Clocks that were behind at that start make the old rows late by as much.
+- **Rejected.**
+  - Beginning at the last reset's time, which 0.4.0 does store, needs no command. But rows would be late by the length of that epoch, often months.
+  - Storing nothing until the confirmation needs no new format. But a row written by slow clocks would go early once they were put right.
+  - Setting the time back in place would spare a restart. But followers and deletes that are under way still go by the later time, and would take new rows early.

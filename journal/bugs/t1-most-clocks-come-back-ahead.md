@@ -11,4 +11,4 @@
 - **Cost.** If every machine boots, or a backup is restored on other machines, disk rows are late by the time between and up to 10 s. Release 0.4.0 counted that time. Without Linux's `/proc`, no outage counts.
   While any disk table has rows that expire, there is one small disk entry every 10 s. After a reboot with a seat away, writes with a time to live wait 3 s.
 - **Failed attempts.** A majority of wall clocks, and then the shortest outage that any of them showed. Each left the case of all clocks. A cap on the time that counts leaves the bug below the cap.
-- **What is left.** [Data that 0.4.0 wrote last](t1-folders-of-0-4-have-no-time.md).
+- **See also.** [Data that 0.4.0 wrote last](t1-folders-of-0-4-have-no-time.md).
