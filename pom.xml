@@ -272,8 +272,9 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.5</version>
         <configuration>
-          <!-- Left alone, each of the many test JVMs would fill a quarter of the memory with garbage. -->
-          <argLine>-Xmx6g -XX:GCTimeRatio=4 --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens java.base/jdk.internal.misc=ALL-UNNAMED</argLine>
+          <!-- Left alone, each of the many test JVMs would fill a quarter of the memory with garbage.
+               Smaller regions would round up the arrays whose size some tests measure. -->
+          <argLine>-Xmx6g -XX:G1HeapRegionSize=16m -XX:GCTimeRatio=4 --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens java.base/jdk.internal.misc=ALL-UNNAMED</argLine>
           <!-- One test JVM for every ten cores. Some tests start whole clusters. -->
           <forkCount>${test.forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
