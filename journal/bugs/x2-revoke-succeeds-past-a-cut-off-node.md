@@ -1,25 +1,25 @@
-# `revoke` reported success while a cut-off node honoured the token (open for nodes that nobody can reach)
+# `revoke` reported success while a cut-off node honoured the token
 
 **Found by** an independent test of rights.
 
-**How it showed.** A minute later that node still served stale reads to it.
+**How it showed.** A minute later that node still served stale reads to it. Release 0.5.0 mended this for seats, but not for read replicas and removed seats.
 
-**Cause.** The command only slept for three of the nodes' reading periods.
+**Cause.** At first the command only slept. Then it asked the seats, and no roster named the other nodes.
 
-**Fix.** Commands that take a right away tell every seat which credential changed, and at which version (`Confirmations`). A seat that has not read so far refuses that credential until it has.
-The commands fail with the names of the seats that they cannot reach.
+**Fix.** From feature level 5 every node has the lock manager record it in the disk table `_credential_holders` (`HolderRecord`), and takes tokens only once it has applied that commit.
+A command that takes a right away reads the table in the same transaction, so it either finds a node, or that node has the change before it takes any token.
+It tells each node, and fails with the names of those that do not confirm (`Confirmations`). A replica that stops, and a seat that learns of its removal, refuse tokens and then have their rows deleted. `credentials forget` deletes any other.
 
-**Tests.** In `RevocationTest`: `theCommandFailsAndNamesASeatThatHasNotConfirmedAndThatSeatShowsNoLaterRow` and `aNodeThatIsToldOfAChangeThatItLacksRefusesThatCredentialUntilItHasCaughtUp`, which fails if the node does not withhold the credential.
+A refusal of the command's own token counts as a confirmation only from a node that took that token just before the change. Another may never have heard of it, and still take an older one.
 
-**Cost.** They also fail while a seat is merely stopped, since that looks the same. A cut-off seat refuses all of the credential's tokens, also after `grant` or `retire`. Nodes of 0.4.0 cannot be told.
+| option, weighed and not built | why not |
+| --- | --- |
+| End all tokens some time after a cut | A cut-off node cannot tell a revocation from an outage, so stale reads would end in every outage |
+| Keep the records in `_credentials` | Each start of a replica would be a change of the credentials, at which nodes that have just returned close all connections |
+| Keep them in the roster | It travels in gossip, and replicas have no limit in number |
 
-**What is left, and why.** A node that hears neither the cluster nor the command serves the token stale reads from before the cut. Replicas and removed seats are in no roster, so the command cannot find them.
+**Tests.** `RevokedTokensTest.aReplicaThatIsCutOffServesOnAndStaysRecordedOverAReset` and the four after it, which replace a test that asked a cut-off replica to know of a revocation.
+`RevocationTest.theCommandWaitsForAReplicaUntilItHasLeftOrIsForgotten` uses real nodes.
 
-No fix keeps what 0.4.0 promised. Its manual says that stale reads work on a cut-off node, and that such a node keeps the credentials that it last read.
-
-1. Take two runs that are equal until the node is cut off. In the first nothing else happens. In the second the token is revoked.
-2. The node gets the same messages in both, so it answers the token alike.
-3. In the first run it must serve the token, however long the cut lasts. So it does in the second.
-
-Ending all tokens some time after a cut gives up step 3. Every outage of the majority would then also end the stale reads and watches that are there to outlast one, and the token would still work until that time.
-What the token can read is only what it could read before the revocation. `RevokedTokensTest.aReplicaThatIsCutOffRefusesTheToken` is expected to fail.
+**Cost.** The commands also fail while a seat is stopped, or a dead replica is not yet forgotten, since those look like a cut. A node's first start needs one disk commit, and each start a round trip, before it takes tokens.
+Each node asks again every 10 s, which writes nothing. A node goes by its name and address, so a process whose successor has taken both must be stopped.

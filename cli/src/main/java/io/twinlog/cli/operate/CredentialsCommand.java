@@ -8,9 +8,8 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
 import io.twinlog.command.ClientOptions;
-import io.twinlog.core.cluster.ClusterStatus.SeatStatus;
-import io.twinlog.protocol.Version;
-import io.twinlog.server.admin.Operator;
+import io.twinlog.core.cluster.Seat;
+import io.twinlog.protocol.Value;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import io.twinlog.server.security.Credential;
@@ -24,8 +23,10 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -172,6 +173,34 @@ public final class CredentialsCommand {
         }
     }
 
+    @Command(description = "Show the read replicas and former seats that must confirm a revocation, beside the seats.")
+    void holders(@Mixin ClientOptions client) {
+        try (Twinlog db = client.options().connect()) {
+            List<Seat> nodes = db.transact(new Holders(db)::withoutSeats).value();
+            if (client.json()) {
+                out().println(Json.text(Records.json(Map.of("holders", nodes))));
+            } else {
+                nodes.forEach(out()::println);
+            }
+        }
+    }
+
+    @Command(
+            description =
+                    "Declare that read replicas or former seats no longer run, so that no revocation waits for them.")
+    void forget(
+            @Parameters(arity = "1..*", split = ",", paramLabel = "NODE", description = "A name, or NAME=HOST:PORT.")
+                    List<String> nodes,
+            @Mixin ClientOptions client) {
+        try (Twinlog db = client.options().connect()) {
+            Holders holders = new Holders(db);
+            db.transact(tx -> {
+                holders.forget(tx, nodes);
+                return true;
+            });
+        }
+    }
+
     private static Columns key(String name) {
         return Columns.with("name", name);
     }
@@ -210,26 +239,36 @@ public final class CredentialsCommand {
     /**
      * Returns once every node that follows the log has had time to read the change.
      *
-     * @param loser the credential that loses something, if any. Then it fails unless every seat confirms the change
+     * @param loser the credential that loses something, if any. Then it fails unless every node confirms the change
      */
     private static void change(
             ClientOptions client, @Nullable String loser, Consumer<Transaction> write, Runnable onCommitted)
             throws InterruptedException {
         try (Twinlog db = open(client)) {
-            // The change may end the right to ask for them.
-            List<SeatStatus> seats =
-                    loser != null ? new Operator(db).lockManagerStatus().join().seats() : List.of();
-            Version version = db.transact(tx -> {
-                        write.accept(tx);
-                        return true;
-                    })
-                    .version();
+            Holders holders = loser == null ? null : new Holders(db);
+            Set<String> mayRefuse = Set.of();
+            if (loser != null && holders != null && isTokenOf(db, loser, client.token())) {
+                mayRefuse = Confirmations.nodesThatTakeTheAsker(
+                        db, db.transact(holders::addresses).value(), loser);
+            }
+            // A node that is recorded after this commit takes no token until it has applied the change.
+            var committed = db.transact(tx -> {
+                write.accept(tx);
+                return holders == null ? Map.<String, String>of() : holders.addresses(tx);
+            });
             onCommitted.run();
             Thread.sleep(3L * CredentialReader.REFRESH_MILLIS);
             if (loser != null) {
-                Confirmations.await(db, seats, loser, version);
+                Confirmations.await(db, committed.value(), mayRefuse, loser, committed.version());
             }
         }
+    }
+
+    private static boolean isTokenOf(Twinlog db, String name, String token) {
+        String hash = Tokens.hash(token);
+        return Stream.of(name, name + OLD_TOKEN_MARK + hash)
+                .flatMap(row -> db.get(TABLE, key(row)).stream())
+                .anyMatch(row -> row.value("hash").equals(Value.of(hash)));
     }
 
     private void handOut(ClientOptions client, String token, @Nullable Path file) {

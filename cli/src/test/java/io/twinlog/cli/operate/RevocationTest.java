@@ -16,6 +16,7 @@ import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.admin.Operator;
+import io.twinlog.server.embedded.TwinlogServer;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import io.twinlog.server.security.Tokens;
@@ -183,6 +184,56 @@ class RevocationTest {
         assertThat(staleRead(behind, bystander)).isEqualTo(200);
         IntStream.range(0, 100).forEach(_ -> root.put("clients", row("a")));
         await(behind, named, 200);
+    }
+
+    @Test
+    @Order(3)
+    void theCommandWaitsForAReplicaUntilItHasLeftOrIsForgotten() throws Exception {
+        NodeSpec at = NodeSpec.onLoopback(1).getFirst();
+        String named = "r1=" + at.seat();
+        String token = credentials("add roaming read:*");
+        try (TwinlogServer _ = startReplica(at)) {
+            assertThat(staleRead(at, token)).isEqualTo(200);
+            assertThat(credentials("holders")).isEqualTo(named);
+            credentials("grant roaming read:users");
+            assertThat(staleRead(at, token)).isIn(403, 503);
+        }
+        assertThat(Waiting.until(() -> credentials("holders").isEmpty(), PATIENCE))
+                .isTrue();
+
+        startReplica(at).kill();
+        assertThatThrownBy(() -> credentials("retire roaming"))
+                .hasMessageContainingAll("not confirmed by " + named, "credentials forget");
+        assertThatThrownBy(() -> credentials("forget n1")).hasMessageContaining("no replica or former seat n1");
+        credentials("forget r1");
+        credentials("revoke roaming");
+    }
+
+    private TwinlogServer startReplica(NodeSpec at) throws Exception {
+        String seats = cluster.nodes().stream()
+                .map(node -> node.name() + "=" + node.seat())
+                .collect(Collectors.joining(","));
+        TwinlogServer replica = TwinlogServer.start(TwinlogServer.settings("r1", seats)
+                .replica(at.seat())
+                .http(at.http())
+                .workers(1)
+                .rootHash(folder.resolve("root.hash"))
+                .build());
+        replica.awaitReady(PATIENCE);
+        return replica;
+    }
+
+    @Test
+    @Order(3)
+    void aCredentialCanRevokeItself() throws IOException {
+        Path file = folder.resolve("own.token");
+        credentials("add own admin:* --to " + file);
+        String token = Files.readString(file).strip();
+        cluster.nodes().forEach(node -> await(node, token, 200));
+        run(
+                new CommandLine(new CredentialsCommand()),
+                "revoke own" + asRoot(cluster).replace("root.token", "own.token"));
+        assertThat(cluster.nodes()).allMatch(node -> staleRead(node, token) != 200);
     }
 
     @Test

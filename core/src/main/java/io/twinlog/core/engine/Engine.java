@@ -13,6 +13,7 @@ import io.twinlog.core.disk.Found;
 import io.twinlog.core.disk.Wanted;
 import io.twinlog.core.manager.EngineContext;
 import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.core.manager.HolderKeeper;
 import io.twinlog.core.manager.Link;
 import io.twinlog.core.manager.LockManager;
 import io.twinlog.core.manager.SeatClocks;
@@ -34,6 +35,7 @@ import io.twinlog.protocol.Command;
 import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Version;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -331,11 +333,32 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         calls.ask(address, PeerCalls.Question.CLOCKS, new byte[0], onAnswer);
     }
 
+    /** Asks the lock manager for {@link HolderKeeper#set}. If the node at the address is not it, no answer comes. */
+    public void setHolder(String address, byte[] key, boolean present, Consumer<Version> done) {
+        HolderKeeper holders = roles.holders();
+        if (holders != null) {
+            holders.set(key, present, done);
+        } else {
+            byte[] argument =
+                    new ByteSink().writeBytes(key).writeBoolean(present).toByteArray();
+            calls.ask(address, PeerCalls.Question.SET_HOLDER, argument, answer -> done.accept(Version.read(answer)));
+        }
+    }
+
     private void answerPeer(PeerCalls.Question question, ByteSource argument, Consumer<byte[]> reply) {
         if (question == PeerCalls.Question.DISK_ROWS) {
             diskSource.answerPeer(argument, reply);
         } else if (question == PeerCalls.Question.CACHED_KEYS) {
             reply.accept(cacheCopier.answerPeer(argument));
+        } else if (question == PeerCalls.Question.SET_HOLDER) {
+            HolderKeeper holders = roles.holders();
+            if (holders != null) {
+                holders.set(argument.readBytes(), argument.readBoolean(), version -> {
+                    ByteSink answer = new ByteSink();
+                    version.write(answer);
+                    reply.accept(answer.toByteArray());
+                });
+            }
         } else if (question == PeerCalls.Question.CLOCKS) {
             reply.accept(SeatClocks.answer(clock));
         } else if (roles.current() instanceof Role.Leading leading) {

@@ -29,7 +29,9 @@ final class PeerCalls {
         /** From an heir, at feature level 3: a page of the keys in the cache of disk rows. */
         CACHED_KEYS(Lane.BULK),
         /** From the lock manager, at feature level 4: what the clocks of the node's machine say. */
-        CLOCKS(Lane.CONTROL);
+        CLOCKS(Lane.CONTROL),
+        /** To the lock manager, at feature level 5: put or delete a row of the holders of the credentials. */
+        SET_HOLDER(Lane.CONTROL);
 
         private final Lane lane;
 

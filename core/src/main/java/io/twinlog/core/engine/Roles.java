@@ -1,6 +1,7 @@
 package io.twinlog.core.engine;
 
 import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.manager.HolderKeeper;
 import io.twinlog.core.manager.Link;
 import io.twinlog.core.manager.LockManager;
 import io.twinlog.core.manager.SeatClocks;
@@ -8,6 +9,7 @@ import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.state.DiskState;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /** Moves a node from role to role as its leadership comes and goes, and tells clients where to attach. */
@@ -20,6 +22,7 @@ final class Roles {
     private final Links links;
     private final SeatClocks.Asker clockAsker;
     private Role role = new Role.Following();
+    private @Nullable HolderKeeper holders;
     private String leaderAddressSent = "";
 
     Roles(Logs logs, DiskState disk, Applier applier, Links links, SeatClocks.Asker clockAsker) {
@@ -35,10 +38,23 @@ final class Roles {
         if (role instanceof Role.Leading(Registrar registrar, LockManager manager) && !registrar.isCurrent()) {
             LOG.info("Registration {} has ended on this node", manager.registration());
             manager.stop();
+            if (holders != null) {
+                holders.close();
+                holders = null;
+            }
             role = new Role.Following();
             links.detachAll(detached());
         }
         return role;
+    }
+
+    /** Null unless this node is the lock manager. A cluster without credentials never asks for it. */
+    @Nullable
+    HolderKeeper holders() {
+        if (current() instanceof Role.Leading && holders == null) {
+            holders = new HolderKeeper(applier.context());
+        }
+        return holders;
     }
 
     /** The role as of the last pass, for those who only look. */

@@ -33,6 +33,7 @@ public final class Node implements AutoCloseable {
     private final Integrity integrity;
     private final DiskState disk = new DiskState();
     private final FrontDesk desk;
+    private final HolderRecord holderRecord;
     private final List<Worker> workers;
     private boolean heir;
     private long reviewHeirAtNanos = Long.MIN_VALUE;
@@ -44,6 +45,7 @@ public final class Node implements AutoCloseable {
         cluster = new Cluster(settings.cluster(), ports, diskChecksum, new ToEngine());
         engine = new Engine(settings.engine(), ports, threads, cluster, disk, this::onMark);
         integrity = new Integrity(cluster, ports, !settings.cluster().replica(), diskChecksum, engine);
+        holderRecord = new HolderRecord(settings.cluster().self(), ports, cluster, engine);
         desk = new FrontDesk(cluster, engine);
         workers = Stream.generate(() -> engine.addWorker(desk))
                 .limit(threads.workers())
@@ -81,6 +83,11 @@ public final class Node implements AutoCloseable {
 
     public Integrity integrity() {
         return integrity;
+    }
+
+    /** Only a node that asks its clients for credentials uses it. */
+    public HolderRecord holderRecord() {
+        return holderRecord;
     }
 
     public void onAdmin(AdminHandler handler) {

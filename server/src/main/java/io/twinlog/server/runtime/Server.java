@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -195,8 +196,26 @@ public final class Server implements NodeHandle, AutoCloseable {
             parts.remove(http);
             http.close();
         }
+        if (reader != null) {
+            giveUpCredentials(reader);
+        }
         stopWorking();
         port.close();
+    }
+
+    private void giveUpCredentials(CredentialReader held) {
+        long end = System.nanoTime() + TimeUnit.SECONDS.toNanos(HAND_OVER_SECONDS);
+        while (!onLoop(_ -> held.leave())
+                .completeOnTimeout(false, HAND_OVER_SECONDS, TimeUnit.SECONDS)
+                .join()) {
+            if (System.nanoTime() - end > 0) {
+                LOG.warn(
+                        "The cluster has not heard that this node leaves. If it is not to return, run: twinlog credentials forget {}",
+                        settings.cluster().self());
+                return;
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        }
     }
 
     /** It comes before any socket closes, since the other nodes take a close for the end of this one. */

@@ -1,6 +1,7 @@
 package io.twinlog.server.security;
 
 import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.node.HolderRecord;
 import io.twinlog.core.node.Node;
 import io.twinlog.core.port.Clock;
 import io.twinlog.core.state.CredentialChanges;
@@ -46,6 +47,8 @@ public final class CredentialReader {
     private static final int MOST_WITHHELD = 256;
     private static final int MOST_WITHHELD_AT_REPLICA = 32_768;
     private static final String NO_SEAT = "this node has no seat in the cluster";
+    private static final String UNRECORDED =
+            "the lock manager has yet to record on disk that this node holds the credentials";
 
     /** A longer gap between two refreshes means that the process was paused. */
     private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2 * REFRESH_MILLIS);
@@ -58,8 +61,10 @@ public final class CredentialReader {
      *
      * @param change see {@link CredentialChanges#latest}
      * @param lateChanges how many changes it has learned of late
+     * @param mayHold see {@link HolderRecord#keep}
      */
-    private record Standing(Version applied, Object change, long lateChanges, boolean follows, boolean removed) {}
+    private record Standing(
+            Version applied, Object change, long lateChanges, boolean follows, boolean removed, boolean mayHold) {}
 
     private final Node running;
     private final Clock clock;
@@ -71,7 +76,7 @@ public final class CredentialReader {
     private long sequence;
     private int refreshesWaited;
     private boolean reading;
-    private Standing standing = new Standing(new Version(0, 0), new Object(), 0, false, false);
+    private Standing standing = new Standing(new Version(0, 0), new Object(), 0, false, false, false);
     private Standing beingRead = standing;
     private @Nullable Object changeRead;
     private int unreadMillis;
@@ -85,6 +90,8 @@ public final class CredentialReader {
     private long awayAt;
     private long lateChanges;
     private boolean joining = true;
+    private boolean mayHold;
+    private boolean leaving;
 
     public CredentialReader(Node running, Clock clock, Credentials credentials, boolean isReplica) {
         this.running = running;
@@ -137,7 +144,10 @@ public final class CredentialReader {
      */
     public String obstacleToReadiness() {
         noteWhetherJoining();
-        return joining ? Credentials.UNREAD : "";
+        if (!joining) {
+            return "";
+        }
+        return mayHold ? Credentials.UNREAD : UNRECORDED;
     }
 
     /** What the operator must do before a ready node takes tokens, or empty. */
@@ -160,16 +170,41 @@ public final class CredentialReader {
         }
         refreshedAt = time;
         MemoryState memory = running.engine().memory();
-        List<String> seats = Seat.names(running.cluster().seats());
+        boolean removed = isRemoved();
+        if (removed || leaving) {
+            var _ = stopHolding();
+        } else {
+            mayHold = running.holderRecord().keep();
+        }
         Standing now = new Standing(
                 new Version(memory.epoch(), memory.committed().position()),
                 memory.credentialChanges().latest(),
                 lateChanges,
                 running.engine().isWhole(),
-                !isReplica
-                        && !seats.isEmpty()
-                        && !seats.contains(running.cluster().name()));
+                removed,
+                mayHold);
         worker.execute(() -> refresh(now));
+    }
+
+    private boolean isRemoved() {
+        List<String> seats = Seat.names(running.cluster().seats());
+        return !isReplica
+                && !seats.isEmpty()
+                && !seats.contains(running.cluster().name());
+    }
+
+    /** Before a planned stop, on the loop. Returns true once no revocation will wait for this node, unless it has a seat. */
+    public boolean leave() {
+        leaving |= isReplica || isRemoved();
+        return !leaving || stopHolding();
+    }
+
+    private boolean stopHolding() {
+        if (mayHold) {
+            mayHold = false;
+            barUntilRead();
+        }
+        return running.holderRecord().giveUp();
     }
 
     private void refresh(Standing now) {
@@ -199,7 +234,7 @@ public final class CredentialReader {
     }
 
     private boolean isBarred() {
-        return standing.removed || unreadMillis > GRACE_MILLIS;
+        return !standing.mayHold || unreadMillis > GRACE_MILLIS;
     }
 
     private boolean isReadLate() {
@@ -212,14 +247,15 @@ public final class CredentialReader {
             unreadMillis = 0;
         }
         // What a barred node reads takes no effect, so it must be read again.
-        changeRead = isBarred() ? null : beingRead.change;
+        boolean takesEffect = beingRead.mayHold && !isBarred();
+        changeRead = takesEffect ? beingRead.change : null;
         if (rows.isOverfull()) {
             LOG.error("Some tokens are refused: {}", rows.whySomeAreLeftOut());
         }
         if (rows.awaitConfirmation()) {
             LOG.warn("This node takes only the root token, because {}", CredentialRows.AWAITING_CONFIRMATION);
             credentials.bar(CredentialRows.AWAITING_CONFIRMATION);
-        } else if (!isBarred()) {
+        } else if (takesEffect) {
             replaceUnlessOvertaken(rows);
         }
         credentials.onReadThrough(beingRead.applied);

@@ -3,11 +3,11 @@ package io.twinlog.tools;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
+import static io.twinlog.tools.SimulatedCredentials.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.bugs.KnownBug;
-import io.twinlog.client.Columns;
+import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterSettings;
@@ -15,14 +15,13 @@ import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.FeatureLevel;
-import io.twinlog.protocol.Failure;
+import io.twinlog.core.transactions.CredentialHolders;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.SecurityStatus;
 import io.twinlog.server.security.Credential;
 import io.twinlog.server.security.CredentialReader;
-import io.twinlog.server.security.Credentials;
 import io.twinlog.server.security.Tokens;
 import io.twinlog.simulation.OldCopies;
 import io.twinlog.simulation.OldFolders;
@@ -48,8 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RevokedTokensTest {
     private static final String TABLE = Credential.TABLE.name();
 
-    private final Map<SimulatedNode, Credentials> credentials = new HashMap<>();
-    private final Map<SimulatedNode, CredentialReader> readers = new HashMap<>();
+    private final Map<SimulatedNode, SimulatedCredentials> credentials = new HashMap<>();
     private SimulatedCluster cluster;
     private List<SimulatedNode> seats;
     private SimulatedNode replica;
@@ -170,7 +168,7 @@ class RevokedTokensTest {
     @Test
     void aChangeClosesNoOtherConnectionsOnNodesThatKeepUp() {
         List<SimulatedNode> closed = new ArrayList<>();
-        credentials.forEach((node, known) -> known.admit("good", () -> closed.add(node)));
+        credentials.forEach((node, held) -> held.known.admit("good", () -> closed.add(node)));
         delete("leaked");
         cluster.runFor(SECOND);
         assertThat(cluster.nodes()).noneMatch(node -> takes(node, "leaked"));
@@ -201,21 +199,77 @@ class RevokedTokensTest {
         slow.tableDisk().setScanTime(200 * MILLISECOND);
         revokeUntil.accept(() -> takes(slow, "good"));
 
-        CredentialReader reader = Objects.requireNonNull(readers.get(slow));
+        CredentialReader reader = held(slow).reader;
         revoked.forEach((device, version) -> assertThat(reader.obey(device, version) && !takes(slow, device))
                 .as("%s is refused", device)
                 .isTrue());
     }
 
     @Test
-    @KnownBug(journal = "x2-revoke-succeeds-past-a-cut-off-node", failsWith = "a cut-off replica takes the token")
-    void aReplicaThatIsCutOffRefusesTheToken() {
+    void aReplicaThatIsCutOffServesOnAndStaysRecordedOverAReset() {
         cluster.isolate(List.of(replica));
-        delete("leaked");
+        seats.forEach(SimulatedNode::cutPower);
+        seats.forEach(SimulatedNode::start);
         cluster.runFor(60 * SECOND);
-        assertThat(takes(replica, "leaked"))
-                .as("a cut-off replica takes the token")
+        Version revoked = delete("leaked");
+
+        assertThat(holders()).contains(replica.name());
+        assertThat(held(replica).reader.obey("leaked", revoked)).isTrue();
+        assertThat(takes(replica, "leaked")).isFalse();
+        assertThat(takes(replica, "good")).isTrue();
+    }
+
+    @Test
+    void aNewReplicaTakesNoTokenUntilItIsRecordedButAKnownOneNeedsNoFlush() {
+        seats.forEach(seat -> seat.logDisk().hang(5 * SECOND, false));
+        SimulatedNode fresh = cluster.addReplica();
+        replica.kill();
+        for (SimulatedNode node : List.of(fresh, replica)) {
+            node.start();
+            followCredentials(node);
+        }
+        assertThat(cluster.world().runUntil(() -> takes(fresh, "good"), 4 * SECOND))
                 .isFalse();
+        assertThat(takes(replica, "good")).isTrue();
+
+        cluster.await("it takes tokens", () -> takes(fresh, "good"));
+        assertThat(holders()).contains(fresh.name());
+    }
+
+    @Test
+    void aReplicaThatLeavesAndASeatThatIsRemovedTakeNoTokenAndAreStruckOff() {
+        SimulatedNode removed = follower();
+        assertThat(holders()).contains(removed.name(), replica.name());
+        List<SimulatedNode> staying = cluster.nodesExcept(List.of(replica, removed));
+        cluster.await(cluster.changeSeats(cluster.awaitLeader(), staying));
+        replica.life().task().deliver(held(replica).reader::leave);
+        cluster.runFor(3 * SECOND);
+
+        assertThat(List.of(removed, replica)).noneMatch(node -> takes(node, "good"));
+        assertThat(holders())
+                .isEqualTo(staying.stream().map(SimulatedNode::name).toList());
+    }
+
+    @Test
+    void aLiveNodeThatWasForgottenIsRecordedAgain() {
+        cluster.await(db.tables().dropAsync(CredentialHolders.TABLE.name()));
+        assertThat(cluster.world().runUntil(() -> !takes(replica, "good"), 12 * SECOND))
+                .isFalse();
+        assertThat(holders()).hasSize(4);
+    }
+
+    @Test
+    void nothingIsRecordedAtTheLevelOfTheLastRelease() {
+        cluster.close();
+        startAt(FeatureLevel.RELEASE_0_5);
+        assertThat(cluster.await(db.tables().schemaAsync()).find(CredentialHolders.TABLE.name()))
+                .isEmpty();
+    }
+
+    private List<String> holders() {
+        return cluster.await(db.reads().scanAsync(Scan.of(CredentialHolders.TABLE.name()))).rows().stream()
+                .map(row -> row.getString("name"))
+                .toList();
     }
 
     @Test
@@ -280,8 +334,7 @@ class RevokedTokensTest {
         cluster.awaitReady(List.of(survivor));
         cluster.runFor(SECOND);
 
-        assertThatThrownBy(
-                        () -> Objects.requireNonNull(credentials.get(survivor)).admit("leaked", () -> {}))
+        assertThatThrownBy(() -> held(survivor).known.admit("leaked", () -> {}))
                 .hasMessageContaining("credentials confirm");
     }
 
@@ -320,10 +373,6 @@ class RevokedTokensTest {
         return cluster.await(db.runAsync(steps)).version();
     }
 
-    private static Columns row(String name, String token) {
-        return with("name", name).and("hash", Tokens.hash(token)).and("rights", "read:*");
-    }
-
     private Version delete(String name) {
         Steps steps = new Steps();
         steps.delete(TABLE, with("name", name));
@@ -331,35 +380,19 @@ class RevokedTokensTest {
     }
 
     private boolean saysReady(SimulatedNode node) {
-        return NodeStatus.of(node.node(), new SecurityStatus(null, false, "", Map.of()), readers.get(node))
+        return NodeStatus.of(node.node(), new SecurityStatus(null, false, "", Map.of()), held(node).reader)
                 .ready();
     }
 
     private boolean takes(SimulatedNode node, String token) {
-        try {
-            Objects.requireNonNull(credentials.get(node)).admit(token, () -> {}).close();
-            return true;
-        } catch (Failure refused) {
-            return false;
-        }
+        return held(node).takes(token);
+    }
+
+    private SimulatedCredentials held(SimulatedNode node) {
+        return Objects.requireNonNull(credentials.get(node));
     }
 
     private void followCredentials(SimulatedNode node) {
-        SimulatedNode.Life life = node.life();
-        Credentials known = new Credentials(List.of());
-        credentials.put(node, known);
-        CredentialReader reader = new CredentialReader(life.node(), life.task(), known, node.isReplica());
-        readers.put(node, reader);
-        keepRefreshing(life, reader);
-    }
-
-    private void keepRefreshing(SimulatedNode.Life life, CredentialReader reader) {
-        cluster.world()
-                .after(
-                        CredentialReader.REFRESH_MILLIS * MILLISECOND,
-                        () -> life.task().deliver(() -> {
-                            reader.refresh();
-                            keepRefreshing(life, reader);
-                        }));
+        credentials.put(node, new SimulatedCredentials(cluster.world(), node.life()));
     }
 }
