@@ -128,6 +128,7 @@ public final class DiskSide {
                 led ? 0 : context.ports.clock().wallMillis(),
                 bounded || (!led && highestEpoch > context.roster().epoch().number()) ? highestEpoch : 0,
                 bounded,
+                !unreadDamage.isEmpty(),
                 true);
     }
 

@@ -17,6 +17,7 @@ import java.util.List;
  * @param wallMillis the sender's clock while it knows no lock manager, and otherwise zero
  * @param forgottenEpoch the highest epoch that the sender's machine or operator has known, or zero if its roster says as much
  * @param boundsEpochs whether an operator has told the sender the highest epoch that was used
+ * @param damaged whether the disk gives up its vote as soon as the others can spare it
  * @param told false if the sender runs release 0.4, and says none of this
  */
 public record Vouching(
@@ -29,6 +30,7 @@ public record Vouching(
         long wallMillis,
         long forgottenEpoch,
         boolean boundsEpochs,
+        boolean damaged,
         boolean told) {
     private static final int CONFIRMED = 1;
     /** Most reports have no eras and no clock, and full links need every byte. */
@@ -39,6 +41,7 @@ public record Vouching(
     private static final int SPEAKS_FOR_MAJORITY = 16;
     private static final int TRUSTS_DISKS = 32;
     private static final int BOUNDS_EPOCHS = 64;
+    private static final int DAMAGED = 128;
 
     void write(ByteSink out) {
         boolean hasMore = !eraEnds.isEmpty() || wallMillis != 0;
@@ -46,6 +49,7 @@ public record Vouching(
                 | (speaksForMajority ? SPEAKS_FOR_MAJORITY : 0)
                 | (trustsDisks ? TRUSTS_DISKS : 0)
                 | (boundsEpochs ? BOUNDS_EPOCHS : 0)
+                | (damaged ? DAMAGED : 0)
                 | (hasMore ? HAS_MORE : 0)
                 | (hearsay ? HEARSAY : 0)
                 | (forgottenEpoch != 0 ? HAS_EPOCH : 0));
@@ -61,7 +65,7 @@ public record Vouching(
     /** A node of 0.4.0 does not say. Its doubt is over once it has caught up with a leader. */
     static Vouching read(ByteSource in, Standing standing) {
         if (!in.hasRemaining()) {
-            return new Vouching(standing.diskCaughtUp(), false, false, false, 0, List.of(), 0, 0, false, false);
+            return new Vouching(standing.diskCaughtUp(), false, false, false, 0, List.of(), 0, 0, false, false, false);
         }
         int flags = in.readByte();
         boolean hasMore = (flags & HAS_MORE) != 0;
@@ -75,6 +79,7 @@ public record Vouching(
                 hasMore ? in.readLong() : 0,
                 (flags & HAS_EPOCH) != 0 ? in.readVarLong() : 0,
                 (flags & BOUNDS_EPOCHS) != 0,
+                (flags & DAMAGED) != 0,
                 true);
     }
 }

@@ -148,7 +148,8 @@ final class StatusView {
     private static boolean isCurrent(Report report) {
         return report.standing().memoryCaughtUp()
                 && report.standing().diskCaughtUp()
-                && report.vouching().confirmed();
+                && report.vouching().confirmed()
+                && !report.vouching().damaged();
     }
 
     private boolean canGoOn(Map<String, Report> reports, Predicate<String> stays) {

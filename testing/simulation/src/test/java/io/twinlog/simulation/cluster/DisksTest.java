@@ -195,6 +195,24 @@ class DisksTest {
     }
 
     @Test
+    void noNodeIsSpareWhileADamagedDiskWaitsToGiveUpItsVote() {
+        ToyCluster all = agedCluster();
+        ToyNode leader = all.leader();
+        ToyNode node = all.followers().getFirst();
+        ToyNode damaged = all.followers().getLast();
+        damaged.tableDisk.rot();
+        node.kill();
+        all.await("the loss to be seen", () -> !leader.cluster.status().mayLoseOne(), 30 * SECOND);
+        node.wipe();
+        node.start();
+
+        all.await("a spare node", () -> leader.cluster.status().mayLoseOne(), 30 * SECOND);
+        assertThat(damaged.tableDisk.isRotten()).isFalse();
+        leader.kill();
+        all.expectAgreement(List.of(node, damaged));
+    }
+
+    @Test
     void aDiskThatLostEntriesIsExposed() {
         ToyCluster all = agedCluster();
         ToyNode node = all.followers().getFirst();
