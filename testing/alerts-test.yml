@@ -43,3 +43,17 @@ tests:
             exp_annotations:
               summary: The cluster waits for seat n3. Bring it back, or run the `twinlog seats lost` that `twinlog status` gives.
       - {alertname: TwinlogWaitsForSeats, eval_time: 12m, exp_alerts: []}
+  - name: a tie, which the operator ends while the wrong seat still withholds the table
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_tables_withheld{instance="n1"}', values: "0x4 1x9"}
+      - {series: 'twinlog_divergence_disputed{instance="n1"}', values: "0x4 1x4 0x4"}
+    alert_rule_test:
+      - {alertname: TwinlogTableWaits, eval_time: 3m, exp_alerts: []}
+      - alertname: TwinlogTableWaits
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: n1}
+            exp_annotations:
+              summary: The seats differ in a table, and no majority says which is right. Bring back any absent seat, or run `twinlog verify --trust SEAT`.
+      - {alertname: TwinlogTableWaits, eval_time: 12m, exp_alerts: []}
