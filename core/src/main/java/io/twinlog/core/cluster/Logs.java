@@ -83,6 +83,9 @@ public interface Logs {
     /** Gives up this disk's vote, sets its files aside and rejoins as a stranger. Not from within a call of a machine. */
     void rebuildDisk(String reason);
 
+    /** Until the next call, hands any lead to one of these seats as soon as one is fit for it. */
+    void yieldLeadTo(List<String> seats);
+
     /** The id of the disk that each seat in reach has now, by the seat's name. */
     Map<String, Long> diskIds();
 

@@ -90,8 +90,10 @@ final class Comparison {
                         vote.add(tally, Objects.requireNonNullElse(origin, found.node()));
                     }
                 });
-        Dispute before =
-                names.containsKey(table) ? terms.standing().about(table).orElse(null) : null;
+        // A dropped table's dispute is over, but rows that strayed into no table must still be decided.
+        Dispute before = names.containsKey(table) || vote.isSplit()
+                ? terms.standing().about(table).orElse(null)
+                : null;
         if (sidesWith(seats, sides).isEmpty()) {
             Optional.ofNullable(before).ifPresent(disputes::add);
             return;

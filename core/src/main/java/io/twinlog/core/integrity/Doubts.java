@@ -1,6 +1,7 @@
 package io.twinlog.core.integrity;
 
 import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.engine.Engine;
 import io.twinlog.core.port.Clock;
 import io.twinlog.core.port.FeatureLevel;
@@ -124,6 +125,17 @@ final class Doubts {
         return disputesOf(Storage.DISK).allMatch(dispute -> dispute.tied() || !dispute.withholdsOn(logs.name()));
     }
 
+    /** The seats that are right in every decided table, unless this one is too. */
+    List<String> betterSeats() {
+        return isRight(logs.name())
+                ? List.of()
+                : Seat.names(logs.seats()).stream().filter(this::isRight).toList();
+    }
+
+    private boolean isRight(String node) {
+        return standing.stream().allMatch(dispute -> dispute.tied() || !dispute.withholdsOn(node));
+    }
+
     /** Whether a full comparison could tell more about this node than is recorded. */
     boolean wantsComparison() {
         return unrecorded
@@ -170,7 +182,9 @@ final class Doubts {
         if (origins.isDiskSuspect()) {
             kinds.put(Storage.DISK, explain(Storage.DISK, "they come from a disk that was later found to be wrong"));
         }
-        engine.memory().tables().setQuarantine(new Quarantine(tables, kinds, isRecorded(Storage.DISK)));
+        Quarantine quarantine = new Quarantine(tables, kinds, isRecorded(Storage.DISK));
+        engine.memory().tables().setQuarantine(quarantine);
+        engine.memory().credentialChanges().onQuarantine(quarantine);
         String waiting = waitingFor();
         if (!waiting.equals(logged)) {
             logged = waiting;

@@ -253,6 +253,9 @@ public final class Integrity {
                 reportAtOnce();
             }
         }
+        // A comparison that has been judged needs the lead until it has sent its verdicts.
+        boolean announcing = verification != null && verification.isRunning() && verification.isJudged();
+        logs.yieldLeadTo(announcing ? List.of() : doubts.betterSeats());
         dueAt = Math.min(dueAt, now + Math.min(wait, Marker.BUSY_PERIOD_NANOS));
         return marked || judge.divergences() != divergences || dueAt <= now ? 0 : dueAt - now;
     }

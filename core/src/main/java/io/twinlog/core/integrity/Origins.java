@@ -54,7 +54,7 @@ final class Origins {
     void readDisk(Runnable done) {
         long load = ++loads;
         disk = UNREAD;
-        Provenance.read(tables, logs.name(), read -> {
+        Provenance.read(tables, read -> {
             if (load == loads) {
                 disk = read;
                 done.run();
@@ -76,7 +76,7 @@ final class Origins {
         memoryCopied &= !clean;
         if (clean && !disk.equals(UNREAD) && !disk.origin().equals(logs.name())) {
             disk = new Provenance(logs.name(), false);
-            tables.write(Provenance.clearOrigin(), true, () -> {});
+            tables.write(Provenance.setOrigin(logs.name()), true, () -> {});
         }
     }
 

@@ -43,6 +43,11 @@ public interface Store {
     /** A frozen image of the store with every write before this call, to stream to another node or a backup. */
     void checkpoint(Consumer<Checkpoint> done);
 
+    /** Gives the id that the content got when it began empty. A checkpoint passes it on. Empty if the store keeps none. */
+    default void contentId(Consumer<String> done) {
+        done.accept("");
+    }
+
     /** Reads all that a checkpoint would hold, in the background, and reports {@link Fault#UNREAD_DAMAGE} if it finds any. */
     default void examine() {}
 

@@ -19,6 +19,7 @@ public final class CredentialChanges {
 
     private Schema knownSchema = Schema.EMPTY;
     private @Nullable Table table;
+    private boolean withheld;
     private Object latest = new Object();
     private Runnable listener = () -> {};
     private @Nullable RowListener rowListener;
@@ -52,6 +53,15 @@ public final class CredentialChanges {
             }
             table = now;
             knownSchema = schema;
+        }
+    }
+
+    /** Credentials that were read from rows which are now in doubt count as changed. */
+    public void onQuarantine(Quarantine quarantine) {
+        boolean before = withheld;
+        withheld = table != null && quarantine.tables().containsKey(TableRef.of(table));
+        if (withheld && !before) {
+            onChange();
         }
     }
 

@@ -7,6 +7,7 @@ import io.twinlog.core.state.Disputes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.LongConsumer;
 
 /** Prepares the folder of a stopped node to found a new cluster. A {@link RestoreMark} tells the node so. */
@@ -38,8 +39,11 @@ public final class Restore {
             tables.replaceWithCopy(files.finish());
             boolean hasCredentials;
             try (Database restored = open(folder, StoreKind.TABLES)) {
-                // Both name seats of the old cluster.
-                restored.write(List.of(Provenance.clearOrigin().delete(Disputes.KEY)), true);
+                // No seat can be better than the backup, so each is a witness. The disputes name the old seats.
+                restored.write(
+                        List.of(Provenance.setOrigin(UUID.randomUUID().toString())
+                                .delete(Disputes.KEY)),
+                        true);
                 hasCredentials = new BackupTables(restored).holdCredentials();
             }
             verifyAndMark(folder, level, epochAbove);

@@ -61,6 +61,24 @@ class DamageTest {
     }
 
     @Test
+    void aCopyHasTheContentIdOfItsSourceUntilItIsSetAside(@TempDir Path first, @TempDir Path second)
+            throws IOException {
+        try (DrivenStore source = new DrivenStore(first, StoreKind.TABLES);
+                DrivenStore copy = new DrivenStore(second, StoreKind.TABLES)) {
+            String id = source.await(source.store::contentId);
+            assertThat(copy.<String>await(copy.store::contentId)).isNotEqualTo(id);
+
+            Store.Installation installation = copy.store.install();
+            source.checkpointParts().forEach(part -> installation.write(part, () -> {}));
+            copy.awaitDone(installation::finish);
+            assertThat(copy.<String>await(copy.store::contentId)).isEqualTo(id);
+
+            copy.awaitDone(copy.store::setAside);
+            assertThat(copy.<String>await(copy.store::contentId)).isNotEqualTo(id);
+        }
+    }
+
+    @Test
     void aTailThatIsCutShortIsNoDamage() throws IOException {
         Path log = writeLog();
         Files.write(log, Arrays.copyOf(Files.readAllBytes(log), (int) syncedBytes + 30));

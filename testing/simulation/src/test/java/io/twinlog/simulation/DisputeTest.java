@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.integrity.VerifyReport;
 import io.twinlog.core.integrity.VerifyReport.Outcome;
+import io.twinlog.core.node.NodeSettings;
+import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.core.state.DiskKeys;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.world.Disk;
 import java.time.Duration;
@@ -67,6 +70,59 @@ class DisputeTest extends TamperedCluster {
         replaceDisk(tieTheDiskTable());
         assertThat(cluster.verify().outcome()).isEqualTo(Outcome.DIFFERS);
         expectWait(DISK);
+    }
+
+    @Test
+    void aCopyFromBeforeTheUpgradeIsNoWitnessOfItsOwn() {
+        cluster.close();
+        startWith(settings -> settings.with(SHORT_DISK_LOG).withHighestLevel(FeatureLevel.RELEASE_0_5));
+        SimulatedNode right = cluster.awaitLeader();
+        changeLastDiskRow(seatsExcept(right).getFirst());
+        replaceDisk(seatsExcept(right).getLast());
+        for (SimulatedNode node : cluster.nodes()) {
+            node.setSettings(new NodeSettings(
+                    node.settings().cluster().withHighestLevel(FeatureLevel.HIGHEST),
+                    node.settings().engine()));
+            restart(node);
+        }
+        cluster.await(
+                "the level rises",
+                () -> cluster.nodes().stream()
+                        .allMatch(node -> node.node().cluster().featureLevel() == FeatureLevel.HIGHEST));
+
+        assertThat(cluster.verify().outcome()).isEqualTo(Outcome.DIFFERS);
+        expectWait(DISK);
+        trust(right);
+        expectRepair(DISK);
+    }
+
+    @Test
+    void theOperatorsWordAlsoDecidesARowThatStrayedIntoNoTable() {
+        SimulatedNode right = cluster.awaitLeader();
+        SimulatedNode wrong = seatsExcept(right).getFirst();
+        wrong.tableDisk().tamper(DiskKeys.tableStart(1 << 16), new byte[1]);
+        trust(tieTheDiskTable());
+        expectRepair(DISK);
+    }
+
+    @Test
+    void aWrongLockManagerThatCannotBeSparedHandsOverToTheTrustedSeat() {
+        SimulatedNode wrong = cluster.awaitLeader();
+        SimulatedNode right = seatsExcept(wrong).getFirst();
+        SimulatedNode absent = seatsExcept(wrong).getLast();
+        long epoch = db.epoch();
+        absent.kill();
+        changeLastDiskRow(wrong);
+        cluster.verify();
+
+        trust(right);
+        cluster.runFor(SECOND);
+        cluster.await(increment(db, "meanwhile", DISK));
+        assertThat(read(wrong, DISK)).isEqualTo(REFUSED);
+        assertThat(db.epoch()).isEqualTo(epoch);
+
+        absent.start();
+        expectRepair(DISK);
     }
 
     @Test

@@ -229,7 +229,9 @@ class DivergenceTest extends TamperedCluster {
         wrong.getLast().tableDisk().tamper(lastDiskRow(wrong.getLast(), index).getKey(), null);
 
         VerifyReport report = cluster.verify();
-        cluster.runFor(3 * SECOND);
+        assertThat(cluster.world().runUntil(() -> wrong.stream().noneMatch(SimulatedNode::ready), 3 * SECOND))
+                .as("both are out at once")
+                .isFalse();
 
         cluster.await(increment(db, "after", MEMORY, DISK));
         assertThat(report.nodes())

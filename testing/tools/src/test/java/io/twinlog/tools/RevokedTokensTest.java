@@ -15,6 +15,7 @@ import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.core.state.DiskKeys;
 import io.twinlog.core.transactions.CredentialHolders;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Version;
@@ -131,6 +132,33 @@ class RevokedTokensTest {
         assertThat(takes(replica, "leaked")).as("it takes the revoked token").isFalse();
         add(List.of("leaked"));
         cluster.await("it takes a credential of that name again", () -> takes(replica, "leaked"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRevokedTokenThatAWrongDiskKeptEndsWithTheComparison(boolean tied) {
+        String source = replica.node().cluster().replicaSource();
+        SimulatedNode wrong = seats.stream()
+                .filter(seat -> seat.seat().address().equals(source))
+                .findFirst()
+                .orElseThrow();
+        int table = wrong.node().engine().stillMemory().schema().table(TABLE).id();
+        Map.Entry<byte[], byte[]> leaked = wrong.tableDisk().rows().lowerEntry(DiskKeys.tableStart(table + 1));
+        delete("leaked");
+        cluster.runFor(30 * SECOND);
+        wrong.tableDisk().tamper(leaked.getKey(), leaked.getValue());
+        add(List.of("another"));
+        cluster.await("both take the token again", () -> takes(wrong, "leaked") && takes(replica, "leaked"));
+        if (tied) {
+            cluster.nodesExcept(List.of(wrong, replica, cluster.awaitLeader()))
+                    .getFirst()
+                    .kill();
+        }
+
+        cluster.verify();
+        cluster.runFor(10 * SECOND);
+        assertThat(cluster.nodes()).noneMatch(node -> takes(node, "leaked"));
+        assertThat(takes(replica, "good")).isEqualTo(!tied);
     }
 
     @Test

@@ -3,7 +3,6 @@ package io.twinlog.core.cluster.disk;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPart;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPull;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.Store;
 import java.util.LinkedHashMap;
@@ -66,20 +65,6 @@ final class CheckpointSource {
         Lent loan = new Lent(from);
         loan.askedAt = context.now();
         lent.put(pull.id(), loan);
-        if (context.levels.current() < FeatureLevel.RELEASE_0_6) {
-            checkpoint(loan, pull, member);
-            return;
-        }
-        Store tables = context.ports.tableStore();
-        Provenance.read(tables, context.name(), provenance -> {
-            if (loan.equals(lent.get(pull.id()))) {
-                tables.write(provenance.stamp(), false, () -> {});
-                checkpoint(loan, pull, member);
-            }
-        });
-    }
-
-    private void checkpoint(Lent loan, CheckpointPull pull, DiskMember member) {
         context.ports.tableStore().checkpoint(checkpoint -> {
             if (loan.equals(lent.get(pull.id()))) {
                 loan.checkpoint = checkpoint;

@@ -145,6 +145,13 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     }
 
     @Override
+    public void yieldLeadTo(List<String> seats) {
+        if (participant instanceof SeatedNode node) {
+            node.handOvers.yieldTo(seats);
+        }
+    }
+
+    @Override
     public Map<String, Long> diskIds() {
         return participant instanceof SeatedNode node ? node.disk.diskIds() : Map.of();
     }

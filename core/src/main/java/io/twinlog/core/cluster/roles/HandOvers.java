@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 
 /**
  * Brings both leaderships to one healthy node. The memory log's follows the disk log's, and the disk log's moves only
- * when its holder is stopping, has a stalled disk or a sick machine, or cannot have the memory log.
+ * when its holder is stopping, has a stalled disk or a sick machine, withholds a table, or cannot have the memory log.
  */
 final class HandOvers {
     private static final Logger LOG = NodeLog.of(HandOvers.class);
@@ -37,6 +37,9 @@ final class HandOvers {
     /** The entry that was proposed to try the other disks, during this stall. */
     private Position trial = Position.START;
 
+    /** The seats that serve the tables which this one withholds. */
+    private List<String> better = List.of();
+
     private long nextAttemptAt;
     private @Nullable String heir;
     private long heirUntil = Peer.NEVER;
@@ -45,6 +48,10 @@ final class HandOvers {
         this.context = context;
         this.peers = peers;
         this.checkup = checkup;
+    }
+
+    void yieldTo(List<String> seats) {
+        better = seats;
     }
 
     void followDiskLeader(Group memory, @Nullable String diskLeader) {
@@ -83,7 +90,9 @@ final class HandOvers {
         if (own.diskHealthy()) {
             trial = Position.START;
         }
-        String reason = own.leadsDisk() ? reasonToLeave(own, apart ? now - apartSince : 0) : null;
+        String trouble = own.leadsDisk() ? reasonToLeave(own, apart ? now - apartSince : 0) : null;
+        boolean yields = trouble == null && own.leadsDisk() && !better.isEmpty() && majorityCanFlush();
+        String reason = yields ? "it withholds a table" : trouble;
         if (now < nextAttemptAt || disk.group.raft.isHandingOver()) {
             return;
         }
@@ -93,7 +102,7 @@ final class HandOvers {
             }
             return;
         }
-        successor(disk)
+        successor(disk, peer -> !yields || better.contains(peer.seat))
                 .filter(_ -> own.diskHealthy() || electionCanFinish(disk.group.raft))
                 .ifPresent(successor -> {
                     trial = Position.START;
@@ -171,13 +180,14 @@ final class HandOvers {
         return null;
     }
 
-    private Optional<Peer> successor(DiskMember disk) {
+    private Optional<Peer> successor(DiskMember disk, Predicate<Peer> wanted) {
         Raft raft = disk.group.raft;
         // With every disk stalled or slow, a successor would be no better. One that soon flushed what we could not, is.
         long proof =
                 disk.logStalled() ? Math.min(raft.durableIndex() + 1, raft.log().lastIndex()) : 0;
         return peers.present().stream()
                 .filter(this::fit)
+                .filter(wanted)
                 .filter(peer -> proof == 0 || disk.logStuck() || peer.standing().diskQuick())
                 .filter(peer -> votes(disk.group, peer.disk())
                         .filter(progress -> progress.acknowledged() >= proof)

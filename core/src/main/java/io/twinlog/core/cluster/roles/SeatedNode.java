@@ -61,6 +61,7 @@ final class SeatedNode implements Participant {
     final Orders orders;
     final LevelRaiser levelRaiser;
     final DeathWatch deathWatch;
+    final HandOvers handOvers;
     private final Context context;
     private final EpochTables tables;
     private final Gossip gossip;
@@ -68,7 +69,6 @@ final class SeatedNode implements Participant {
     private final LossEvidence evidence;
     private final Steward steward;
     private final Checkup checkup;
-    private final HandOvers handOvers;
     private final Leadership leadership;
     private final StopGuard stopGuard;
     private final TakeOver takeOver;

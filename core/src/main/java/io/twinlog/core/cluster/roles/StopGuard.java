@@ -97,7 +97,9 @@ final class StopGuard {
 
     /** Only a majority of confirmed disks can vouch for this node's when it is back. */
     private static boolean counts(Peer peer) {
-        return holdsTables(peer) && peer.report().vouching().confirmed() && !peer.report().vouching().damaged();
+        return holdsTables(peer)
+                && peer.report().vouching().confirmed()
+                && !peer.report().vouching().damaged();
     }
 
     private static boolean holdsTables(Peer peer) {

@@ -13,8 +13,10 @@ public final class Disk {
     /** What was durable at one moment. */
     public static final class Image {
         private final NavigableMap<byte[], byte[]> rows;
+        private final String contentId;
 
-        private Image(NavigableMap<byte[], byte[]> rows) {
+        private Image(NavigableMap<byte[], byte[]> rows, String contentId) {
+            this.contentId = contentId;
             this.rows = new TreeMap<>(rows);
         }
     }
@@ -24,6 +26,7 @@ public final class Disk {
     private final List<Image> setAside = new ArrayList<>();
     private final List<Image> kept = new ArrayList<>();
     private boolean keepsSetAside;
+    private String contentId = "";
     private NavigableMap<byte[], byte[]> durable = noRows();
     private NavigableMap<byte[], byte[]> visible = noRows();
     private long longestFlush = 2 * Time.MILLISECOND;
@@ -108,17 +111,17 @@ public final class Disk {
     }
 
     public Image image() {
-        return new Image(durable);
+        return new Image(durable, contentId);
     }
 
     /** Only while no process has the store open. */
     public void restore(Image image) {
-        replace(new TreeMap<>(image.rows));
+        replace(new TreeMap<>(image.rows), image.contentId);
     }
 
     /** Only while no process has the store open. */
     public void wipe() {
-        replace(noRows());
+        replace(noRows(), "");
     }
 
     /** The files that were set aside for good. */
@@ -127,11 +130,11 @@ public final class Disk {
     }
 
     void keepCopy() {
-        kept.add(new Image(new TreeMap<>(visible)));
+        kept.add(new Image(visible, contentId));
     }
 
     void setAside() {
-        setAside.add(new Image(visible));
+        setAside.add(new Image(visible, contentId));
         wipe();
     }
 
@@ -168,7 +171,16 @@ public final class Disk {
         unsynced.clear();
     }
 
-    void replace(NavigableMap<byte[], byte[]> rows) {
+    /** Content that began empty is named when it is first asked for. */
+    String contentId(Host host) {
+        if (contentId.isEmpty()) {
+            contentId = host.name() + "@" + world.now();
+        }
+        return contentId;
+    }
+
+    void replace(NavigableMap<byte[], byte[]> rows, String id) {
+        contentId = id;
         unsynced.clear();
         durable = rows;
         visible = new TreeMap<>(rows);

@@ -207,9 +207,17 @@ public final class DiskStore implements Store {
     public void checkpoint(Consumer<Checkpoint> done) {
         ByteSink image = new ByteSink();
         submit(new Job(
-                () -> disk.rows().forEach((key, value) -> image.writeBytes(key).writeBytes(value)),
+                () -> {
+                    image.writeString(disk.contentId(task.host()));
+                    disk.rows().forEach((key, value) -> image.writeBytes(key).writeBytes(value));
+                },
                 true,
                 () -> done.accept(new FrozenImage(image.toByteArray(), disk.checkpointPartBytes()))));
+    }
+
+    @Override
+    public void contentId(Consumer<String> done) {
+        done.accept(disk.contentId(task.host()));
     }
 
     @Override
@@ -397,10 +405,12 @@ public final class DiskStore implements Store {
         public void finish(Runnable done) {
             checkCurrent();
             NavigableMap<byte[], byte[]> rows = Disk.noRows();
-            for (ByteSource in = new ByteSource(image.toByteArray()); in.hasRemaining(); ) {
+            ByteSource in = new ByteSource(image.toByteArray());
+            String id = in.readString();
+            while (in.hasRemaining()) {
                 rows.put(in.readBytes(), in.readBytes());
             }
-            submit(new Job(() -> disk.replace(rows), true, done));
+            submit(new Job(() -> disk.replace(rows, id), true, done));
             abandon();
         }
 
