@@ -1,6 +1,6 @@
 package io.twinlog.command;
 
-import io.twinlog.core.cluster.disk.Era;
+import io.twinlog.core.cluster.EpochBound;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
@@ -11,10 +11,10 @@ public final class EpochAboveOption {
         @Override
         public Long convert(String text) {
             try {
-                return Era.checkedBound(Long.parseLong(text));
+                return EpochBound.checked(Long.parseLong(text));
             } catch (IllegalArgumentException _) {
                 throw new TypeConversionException(
-                        "give the part of a version before its dot, from 1 to " + Era.HIGHEST_BOUND);
+                        "give the part of a version before its dot, from 1 to " + EpochBound.HIGHEST);
             }
         }
     }

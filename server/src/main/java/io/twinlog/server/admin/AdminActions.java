@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.core.callers.ClientConnection;
 import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.core.cluster.EpochBound;
 import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.Seat;
-import io.twinlog.core.cluster.disk.Era;
 import io.twinlog.core.engine.EngineStatus;
 import io.twinlog.core.node.AdminHandler;
 import io.twinlog.core.node.Node;
@@ -149,7 +149,7 @@ public final class AdminActions implements AdminHandler {
             }
             case DECLARE_LOST -> {
                 Input order = Json.parse(command.argument()).allowOnly(List.of("seats", "epochAbove"));
-                long epochAbove = order.optional("epochAbove", bound -> bound.integer(1, Era.HIGHEST_BOUND), 0L);
+                long epochAbove = order.optional("epochAbove", bound -> bound.integer(1, EpochBound.HIGHEST), 0L);
                 node.cluster().declareLost(order.field("seats").list(this::knownSeat), epochAbove, ordered);
             }
             case CHANGE_SEATS -> node.cluster().changeSeats(readSeats(seats(command)), ordered);

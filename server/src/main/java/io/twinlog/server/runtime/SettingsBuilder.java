@@ -1,8 +1,8 @@
 package io.twinlog.server.runtime;
 
 import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.EpochBound;
 import io.twinlog.core.cluster.Seat;
-import io.twinlog.core.cluster.disk.Era;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Threads;
 import io.twinlog.server.security.RootHashes;
@@ -253,7 +253,7 @@ public final class SettingsBuilder {
                 .withWindowBytes(memoryLog == null ? budget.memoryLogBytes() : MemoryBudget.parseSize(memoryLog));
         return check("--max-feature-level", () -> base.withHighestLevel(maxFeatureLevel))
                 .withDiskRestored(diskRestored)
-                .withEpochAbove(epochAbove == 0 ? 0 : check("--epoch-above", () -> Era.checkedBound(epochAbove)))
+                .withEpochAbove(epochAbove == 0 ? 0 : check("--epoch-above", () -> EpochBound.checked(epochAbove)))
                 .withTrustDisks(trustDisks)
                 .with(diskLog == null ? sizes : sizes.withDiskLogBytes(MemoryBudget.parseSize(diskLog)))
                 .with(ClusterSettings.Timing.forSilence(Duration.ofMillis(silenceMs)))

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.core.cluster.EpochBound;
 import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.disk.Era;
 import io.twinlog.protocol.TableChange;
@@ -295,8 +296,8 @@ class ErasTest {
     void anEraBeginsAboveTheHighestEpochThatAnOperatorCanName() {
         start(1, 3);
         rebootTwoWithClocksAhead(0, 0);
-        long seen = goOnWithoutTheLast(Era.HIGHEST_BOUND);
-        assertThat(seen).isGreaterThan(Era.HIGHEST_BOUND);
+        long seen = goOnWithoutTheLast(EpochBound.HIGHEST);
+        assertThat(seen).isGreaterThan(EpochBound.HIGHEST);
 
         List<SimulatedNode> left = rebootTwoWithClocksAhead(0, 0);
         assertThat(goOnWithoutTheLast(0)).isGreaterThan(seen);
@@ -322,10 +323,10 @@ class ErasTest {
         cluster.runFor(10 * SECOND);
         assertThat(all).allMatch(node -> status(node).waitingFor().contains("--epoch-above"));
 
-        OldCopies.giveEpochAbove(all.getLast(), Era.HIGHEST_BOUND);
+        OldCopies.giveEpochAbove(all.getLast(), EpochBound.HIGHEST);
         restart(List.of(all.getLast()));
 
-        assertThat(status(all.getLast()).epoch()).isGreaterThan(Era.HIGHEST_BOUND);
+        assertThat(status(all.getLast()).epoch()).isGreaterThan(EpochBound.HIGHEST);
     }
 
     private List<SimulatedNode> rebootTwoWithClocksAhead(long firstMillis, long secondMillis) {

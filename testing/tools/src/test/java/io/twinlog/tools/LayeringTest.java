@@ -120,6 +120,9 @@ class LayeringTest {
                 .areDeclaredInClassesThat(DETERMINISTIC)
                 .and()
                 .areStatic()
+                // It is set once, by the simulator, and no node learns anything from it.
+                .and()
+                .doNotHaveFullName("io.twinlog.core.port.Coverage.observer")
                 .should()
                 .beFinal()
                 .check(CODE);
@@ -159,6 +162,9 @@ class LayeringTest {
         noClasses()
                 .that()
                 .resideOutsideOfPackage("io.twinlog.core.cluster..")
+                // This fixture rewrites the layer's stored formats.
+                .and()
+                .doNotHaveFullyQualifiedName("io.twinlog.simulation.OldFolders")
                 .should()
                 .dependOnClassesThat(resideInAPackage("io.twinlog.core.cluster.*")
                         .and(not(simpleName("Cluster").or(simpleName("RestoreMark")))))

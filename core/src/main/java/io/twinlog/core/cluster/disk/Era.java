@@ -10,8 +10,6 @@ import io.twinlog.core.cluster.membership.Peers;
 public final class Era {
     /** Of the reset that begins one. */
     public static final String CAUSE = "the disks went on from what may be old copies";
-    /** The highest {@code --epoch-above}. It is beyond what any clock gives, and leaves room for terms. */
-    public static final long HIGHEST_BOUND = 5_000_000_000_000L;
 
     private static final long TERMS = 1_000_000;
     private static final long LOWEST = 1_000_000;
@@ -45,14 +43,6 @@ public final class Era {
                 : "the next epoch comes from the wall clocks, and no majority of them is within "
                         + Peers.MOST_SKEW.toSeconds()
                         + " s of each other. Set them, or give --epoch-above with the highest epoch that any client has seen";
-    }
-
-    /** Returns the value of {@code --epoch-above}, or throws if it is out of range. */
-    public static long checkedBound(long epochAbove) {
-        if (epochAbove < 1 || epochAbove > HIGHEST_BOUND) {
-            throw new IllegalArgumentException("an epoch is from 1 to " + HIGHEST_BOUND);
-        }
-        return epochAbove;
     }
 
     /** The time by most clocks, unless a machine in reach or the operator has known a later epoch. */

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.EpochBound;
 import io.twinlog.core.cluster.OrderResult;
-import io.twinlog.core.cluster.disk.Era;
 import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.FeatureLevel;
@@ -555,7 +555,7 @@ class DisksTest {
 
     @Test
     void aRestoreBeginsAboveTheEpochThatAnyFolderWasGiven() {
-        ToyCluster all = restoreWithTheLastFolderAbove(Era.HIGHEST_BOUND);
+        ToyCluster all = restoreWithTheLastFolderAbove(EpochBound.HIGHEST);
         all.nodes.getLast().start();
         all.world.runFor(SECOND);
         all.nodes.getLast().cutPower();
@@ -563,7 +563,7 @@ class DisksTest {
         all.nodes.forEach(ToyNode::start);
 
         all.awaitReady(all.nodes);
-        assertThat(all.leader().epoch()).isGreaterThan(Era.HIGHEST_BOUND);
+        assertThat(all.leader().epoch()).isGreaterThan(EpochBound.HIGHEST);
     }
 
     @Test
