@@ -122,7 +122,7 @@ final class KeyedWork {
     private CompletableFuture<?> noteFailure(Throwable thrown) {
         Throwable cause = TwinlogException.unwrap(thrown);
         if (cause instanceof TwinlogException error && Asking.isFinal(error)) {
-            return note(RequestRecord.refusal(error));
+            return note(record.refusal(error));
         }
         boolean hadNoEffect = cause instanceof Failure
                 || (cause instanceof TwinlogException error && error.outcome() != Outcome.UNKNOWN);

@@ -2,6 +2,8 @@ package io.twinlog.client;
 
 import static io.twinlog.client.Columns.with;
 
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import io.twinlog.client.core.Catalog;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
@@ -45,8 +47,9 @@ final class RequestRecord {
 
     private static final int DIGEST_BYTES = 32;
     private static final String EXISTS = "the request's key has been used";
+    private static final Pattern NOT_IN_A_NAME = Pattern.compile("[^\\w.-]+");
     private static final List<ErrorCode> QUOTING =
-            List.of(ErrorCode.ROW_EXISTS, ErrorCode.CONDITION_FAILED, ErrorCode.UNIQUE_VIOLATION, ErrorCode.ABORTED);
+            List.of(ErrorCode.ROW_EXISTS, ErrorCode.CONDITION_FAILED, ErrorCode.UNIQUE_VIOLATION, ErrorCode.ABORTED, ErrorCode.NO_SUCH_INDEX);
 
     /** A reused program with the steps for its record. It takes the digest and the spellings after so many arguments of its own. */
     record Keeping(String table, int arguments, int spellings, Prepared program) {}
@@ -281,23 +284,27 @@ final class RequestRecord {
                 row.names().under(kept.namesUnder(row.names().schemaAsServed())));
     }
 
-    static Columns refusal(TwinlogException error) {
-        return with("error", error.code().name()).and("answer", error.detail());
+    /** The error of work that is no program may quote the tables that it names, and if it names none, any. */
+    Columns refusal(TwinlogException error) {
+        List<Table> named = tablesNamed(NOT_IN_A_NAME.splitAsStream(error.detail()));
+        return refusalQuoting(error, named.isEmpty() ? catalog.newest().tables() : named);
     }
 
-    /** The same for a program, whose error may quote the rows that it met. */
+    /** A program's error may quote the rows that it met. */
     Columns refusal(TwinlogException error, Program program) {
-        if (!QUOTING.contains(error.code())) {
-            return refusal(error);
-        }
-        Schema schema = catalog.newest();
-        List<Table> tables = program.allSteps().stream()
+        return refusalQuoting(error, tablesNamed(program.allSteps().stream()
                 .filter(Step.OnTable.class::isInstance)
-                .map(step -> ((Step.OnTable) step).table())
-                .distinct()
-                .flatMap(name -> schema.find(name).stream())
-                .toList();
-        return refusal(error).and("results", KeptResults.ofErrorIn(tables));
+                .map(step -> ((Step.OnTable) step).table())));
+    }
+
+    private List<Table> tablesNamed(Stream<String> names) {
+        Schema schema = catalog.newest();
+        return names.distinct().flatMap(name -> schema.find(name).stream()).toList();
+    }
+
+    private static Columns refusalQuoting(TwinlogException error, List<Table> tables) {
+        Columns kept = with("error", error.code().name()).and("answer", error.detail());
+        return QUOTING.contains(error.code()) ? kept.and("results", KeptResults.ofErrorIn(tables)) : kept;
     }
 
     CompletableFuture<Result> note(Twinlog db, String table, Columns content) {

@@ -222,6 +222,42 @@ class KeyedCallTest extends EngineScenario {
     }
 
     @Test
+    void norDoesTheKeptErrorOfOtherWork() {
+        IndexDefinition unique = createTwoCardsWithOneNumber();
+        Supplier<CompletableFuture<String>> build = () -> db.keyed("build", new byte[0])
+                .callAsync(own -> own.tables().createIndexAsync("cards", unique).thenApply(Object::toString));
+        assertFails(build.get(), ErrorCode.UNIQUE_VIOLATION, "secret");
+        await(db.tables().dropIndexAsync("cards", "by_number"));
+        assertFails(build.get(), ErrorCode.UNIQUE_VIOLATION, "secret");
+
+        await(db.tables().changeAsync("cards", TableChange.NONE.drop("number")));
+
+        assertFails(build.get(), ErrorCode.UNIQUE_VIOLATION, "withheld");
+    }
+
+    @Test
+    void norThatOfAScanByAFailedIndex() {
+        IndexDefinition unique = createTwoCardsWithOneNumber();
+        assertFails(db.tables().createIndexAsync("cards", unique), ErrorCode.UNIQUE_VIOLATION);
+        Consumer<Steps> scanning = steps -> {
+            steps.put("cards", id("c"));
+            steps.scan(Scan.of("cards").index("by_number"));
+        };
+        assertFails(keyed(db, "scan", scanning), ErrorCode.NO_SUCH_INDEX, "secret");
+
+        await(db.tables().dropAsync("cards"));
+
+        assertFails(keyed(db, "scan", scanning), ErrorCode.NO_SUCH_INDEX, "withheld");
+    }
+
+    /** Returns an index that cannot be built. */
+    private IndexDefinition createTwoCardsWithOneNumber() {
+        create(diskTable("cards").key("id", STRING).column("number", STRING));
+        run(steps -> List.of("a", "b").forEach(id -> steps.put("cards", id(id).and("number", "secret"))));
+        return new IndexDefinition("by_number", List.of("number"), true);
+    }
+
+    @Test
     void aKeyServesOneRequestInEitherKindOfTableAndIsForgottenInTime() {
         await(claim(db, MEMORY, 1));
         var other = steps(steps -> steps.put(DISK, row("id", 9))).prepare();
