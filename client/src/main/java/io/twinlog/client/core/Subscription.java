@@ -58,6 +58,9 @@ public final class Subscription {
     /** The table that its present node has started it on. Another node may still know an earlier one of that name. */
     WatchTarget offered = WatchTarget.UNKNOWN;
 
+    /** The last epoch in which it was started again only to find out whether its table is still there. */
+    long checkedIn;
+
     /** The history of the last node that took it. */
     HistoryId history = HistoryId.UNKNOWN;
 

@@ -240,11 +240,28 @@ public final class Watches {
         } else if (ended.why() == Reply.WatchEnd.GAP && worthAskingAnother(watch)) {
             watch.gapsInARow++;
             leaveNode(watch, "the node lacks the changes that come next");
+        } else if (ended.why() == Reply.WatchEnd.GAP && hasLostItsTable(watch)) {
+            endAsDroppedUnseen(watch);
+        } else if (ended.why() == Reply.WatchEnd.RESET && mayHaveMissedADrop(watch, at.epoch())) {
+            watch.checkedIn = at.epoch();
+            stop(watch);
+            start(watch, timing.now());
         } else if (ended.why() == Reply.WatchEnd.RESET) {
             skipTo(watch, new Version(at.epoch(), 0), watch.listener::onReset);
         } else {
             skipTo(watch, at, watch.listener::onGap);
         }
+    }
+
+    /** A node learns the last drops before a reset only with the new epoch's schema. Below level 5 that records none. */
+    private static boolean mayHaveMissedADrop(Subscription watch, long newEpoch) {
+        HistoryId known = Objects.requireNonNull(watch.connection).schema().history();
+        return !known.equals(HistoryId.UNKNOWN) && Math.max(known.epoch(), watch.checkedIn) < newEpoch;
+    }
+
+    private static boolean hasLostItsTable(Subscription watch) {
+        int id = watch.offered.tableId();
+        return id != 0 && Objects.requireNonNull(watch.connection).schema().withId(id) == null;
     }
 
     /** A watch whose table is gone must not be given a later version, from which a new watch would follow the next table. */

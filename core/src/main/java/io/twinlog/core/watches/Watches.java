@@ -119,13 +119,16 @@ public final class Watches implements AutoCloseable {
         }
     }
 
-    /** No table has had a version in epoch zero. */
+    /** No table has had a version in epoch zero, so a watch from there gets its table only after its reset. */
     private WatchTarget targetOf(Table table, Version after) {
+        if (after.epoch() == 0) {
+            return WatchTarget.UNKNOWN;
+        }
         TableIdentity identity = schema().identities().of(table.id());
         return new WatchTarget(
                 table.id(),
                 identity.madeIn(),
-                after.epoch() > 0 && identity.nameFreedAt().compareTo(after) > 0);
+                identity.nameFreedAt().compareTo(after) > 0);
     }
 
     private Schema schema() {

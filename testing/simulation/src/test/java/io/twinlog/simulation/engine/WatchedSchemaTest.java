@@ -6,6 +6,8 @@ import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.client.Row;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.WatchEvent;
@@ -24,8 +26,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A watch that is behind gets a table's changes as they were made, whatever has become of the table since. */
 class WatchedSchemaTest extends EngineScenario {
     private final List<String> heard = new ArrayList<>();
+    private Version skippedTo = Version.ZERO;
 
     private void hear(WatchEvent event) {
+        skippedTo = switch (event) {
+            case WatchEvent.Gap gap -> gap.resumesAfter();
+            case WatchEvent.Reset reset -> reset.start();
+            default -> skippedTo;
+        };
         if (event instanceof WatchEvent.Changes batch) {
             batch.changes().forEach(change -> heard.add(describe(change.row())));
         } else {
@@ -109,6 +117,66 @@ class WatchedSchemaTest extends EngineScenario {
         assertThat(heard).containsExactly("Gap", "Ended");
     }
 
+    @Test
+    void aReaderThatLeavesAtAResetDoesNotComeBackToTheNextTable() {
+        SimulatedNode unaware = follower();
+        List<SimulatedNode> others = cluster.nodesExcept(List.of(unaware));
+        await(on(unaware).watchAsync(DISK, List.of(), null, this::hear));
+        others.forEach(other -> cluster.network().cut(unaware.host(), other.host()));
+        makeAgain(DISK);
+        others.forEach(SimulatedNode::cutPower);
+        cluster.heal();
+        others.forEach(SimulatedNode::start);
+
+        expectTheDropAgainAfterResuming(DISK);
+    }
+
+    @Test
+    void norDoesOneThatLeavesAtAGap() {
+        Version start = renameTooOftenToRemember("wide");
+        makeAgain("wide");
+        await(db.watchAsync("wide", List.of(), start, this::hear));
+
+        expectTheDropAgainAfterResuming("wide");
+    }
+
+    @Test
+    @KnownBug(journal = "a-drop-below-level-5-is-forgotten", failsWith = "the events after resuming")
+    void norOneWhoseTableWasDroppedBelowLevel5() {
+        restartWith(3, FeatureLevel.RELEASE_0_5);
+        watchFromAnotherProcess(() -> {
+            makeAgain(DISK);
+            reset();
+        });
+
+        expectTheDropAgainAfterResuming(DISK);
+    }
+
+    private void makeAgain(String table) {
+        await(db.tables().dropAsync(table));
+        create(counters(diskTable(table)));
+    }
+
+    private void expectTheDropAgainAfterResuming(String table) {
+        cluster.await("the watch ends", () -> heard.contains("Ended"));
+        heard.clear();
+        await(cluster.connect().watchAsync(table, List.of(), skippedTo, this::hear));
+        run(steps -> steps.put(table, row("a", 9)));
+        cluster.runFor(5 * SECOND);
+
+        assertThat(heard).as("the events after resuming").containsExactly("Gap", "Ended");
+    }
+
+    @Test
+    void aWatchFromVersionZeroGetsTheChangesOfTheEpochsFirstTable() {
+        await(increment(db, "a", DISK));
+        makeAgain(DISK);
+        await(db.watchAsync(DISK, List.of(), Version.ZERO, this::hear));
+        cluster.await("the watch ends", () -> heard.contains("Ended"));
+
+        assertThat(heard).containsExactly("Reset", "count=1", "Ended");
+    }
+
     @ParameterizedTest
     @CsvSource({"on_disk, false", "first_of_its_name, true"})
     void aWatchThatMissedNoDropOfItsTableGoesOnAfterAReset(String table, boolean fromTheStart) {
@@ -140,9 +208,9 @@ class WatchedSchemaTest extends EngineScenario {
         assertThat(heard).containsExactly("count=1 other=2", "other=4 count=3", "other=5 last=6");
     }
 
-    @Test
-    void manyRenamesCostAGapOnlyToTheWatchesOfTheirOwnTable() {
-        TableBuilder wide = diskTable("wide").key("id", STRING);
+    /** Makes the table, and returns a version from before its renames and a write to another. */
+    private Version renameTooOftenToRemember(String table) {
+        TableBuilder wide = diskTable(table).key("id", STRING);
         for (int column = 0; column < 250; column++) {
             wide = wide.column("c" + column, STRING);
         }
@@ -150,8 +218,14 @@ class WatchedSchemaTest extends EngineScenario {
         Version start = run(_ -> {}).version();
         await(increment(db, "a", DISK));
         for (int column = 0; column < 40; column++) {
-            change("wide", TableChange.NONE.rename("c" + column, "d" + column));
+            change(table, TableChange.NONE.rename("c" + column, "d" + column));
         }
+        return start;
+    }
+
+    @Test
+    void manyRenamesCostAGapOnlyToTheWatchesOfTheirOwnTable() {
+        Version start = renameTooOftenToRemember("wide");
 
         await(db.watchAsync(DISK, List.of(), start, this::hear));
         cluster.runFor(SECOND);
