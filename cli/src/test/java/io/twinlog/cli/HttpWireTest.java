@@ -76,12 +76,13 @@ class HttpWireTest {
         return all("HTTP/1.1 (\\d+)", responses);
     }
 
+    /** A timeout counts from the request's arrival, so the last one's must cover the flushes of all. */
     @Test
     void pipelinedRequestsRunAndAreAnsweredInOrder() throws IOException {
         StringBuilder requests = new StringBuilder();
         for (int n = 0; n <= 200; n++) {
             requests.append(post("Host: localhost", """
-                    {"steps": [{"op": "put", "table": "t", "row": {"id": "a", "n": %d}}]}""".formatted(n)));
+                    {"timeoutMs": 60000, "steps": [{"op": "put", "table": "t", "row": {"id": "a", "n": %d}}]}""".formatted(n)));
         }
         String responses = exchange(requests.toString());
         assertThat(all("(\"error\":[^}]*)", responses)).isEmpty();

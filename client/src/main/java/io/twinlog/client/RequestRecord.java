@@ -2,8 +2,6 @@ package io.twinlog.client;
 
 import static io.twinlog.client.Columns.with;
 
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import io.twinlog.client.core.Catalog;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
@@ -33,7 +31,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +48,12 @@ final class RequestRecord {
     private static final int DIGEST_BYTES = 32;
     private static final String EXISTS = "the request's key has been used";
     private static final Pattern NOT_IN_A_NAME = Pattern.compile("[^\\w.-]+");
-    private static final List<ErrorCode> QUOTING =
-            List.of(ErrorCode.ROW_EXISTS, ErrorCode.CONDITION_FAILED, ErrorCode.UNIQUE_VIOLATION, ErrorCode.ABORTED, ErrorCode.NO_SUCH_INDEX);
+    private static final List<ErrorCode> QUOTING = List.of(
+            ErrorCode.ROW_EXISTS,
+            ErrorCode.CONDITION_FAILED,
+            ErrorCode.UNIQUE_VIOLATION,
+            ErrorCode.ABORTED,
+            ErrorCode.NO_SUCH_INDEX);
 
     /** A reused program with the steps for its record. It takes the digest and the spellings after so many arguments of its own. */
     record Keeping(String table, int arguments, int spellings, Prepared program) {}
@@ -292,9 +296,11 @@ final class RequestRecord {
 
     /** A program's error may quote the rows that it met. */
     Columns refusal(TwinlogException error, Program program) {
-        return refusalQuoting(error, tablesNamed(program.allSteps().stream()
-                .filter(Step.OnTable.class::isInstance)
-                .map(step -> ((Step.OnTable) step).table())));
+        return refusalQuoting(
+                error,
+                tablesNamed(program.allSteps().stream()
+                        .filter(Step.OnTable.class::isInstance)
+                        .map(step -> ((Step.OnTable) step).table())));
     }
 
     private List<Table> tablesNamed(Stream<String> names) {

@@ -126,9 +126,7 @@ public final class Watches implements AutoCloseable {
         }
         TableIdentity identity = schema().identities().of(table.id());
         return new WatchTarget(
-                table.id(),
-                identity.madeIn(),
-                identity.nameFreedAt().compareTo(after) > 0);
+                table.id(), identity.madeIn(), identity.nameFreedAt().compareTo(after) > 0);
     }
 
     private Schema schema() {

@@ -223,7 +223,10 @@ public final class Session {
 
     /** A reply from the loop, made when this schema was the last committed. */
     void deliver(Reply reply, Schema schema) {
-        if (reply instanceof Reply.Done || reply instanceof Reply.Changes || reply instanceof Reply.WatchEnded || reply instanceof Reply.Attached) {
+        if (reply instanceof Reply.Done
+                || reply instanceof Reply.Changes
+                || reply instanceof Reply.WatchEnded
+                || reply instanceof Reply.Attached) {
             outbox.sendIfNewer(schema);
         }
         if (reply instanceof Reply.AnswerTables(long sequence, Schema tables)) {

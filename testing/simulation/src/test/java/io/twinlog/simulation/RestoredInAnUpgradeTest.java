@@ -18,11 +18,11 @@ import io.twinlog.protocol.Value;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Histories that go back to a time before the feature level that has eras. */
+/** Histories that go back to folders of release 0.5, or of 0.4, which had no eras. */
 class RestoredInAnUpgradeTest {
     private SimulatedCluster cluster;
     private List<SimulatedNode> all;
@@ -46,9 +46,10 @@ class RestoredInAnUpgradeTest {
         cluster.close();
     }
 
-    @Test
-    void aRunningClientForgetsTheSchemaThoughTheFoldersAreFromBeforeTheUpgrade() {
-        Runnable restore = snapshotAll();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunningClientForgetsTheSchemaThoughTheFoldersAreFromBeforeTheUpgrade(boolean ofRelease04) {
+        Runnable restore = snapshotAll(ofRelease04);
         upgrade(all);
         restart(all);
         replaceTheColumn();
@@ -58,9 +59,10 @@ class RestoredInAnUpgradeTest {
         assertThat(cluster.await(count(db, "a", DISK))).isEqualTo(1);
     }
 
-    @Test
-    void aRunningClientForgetsTheSchemaThoughTheSeatsAreHeldToTheOldLevel() {
-        Runnable restore = snapshotAll();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunningClientForgetsTheSchemaThoughTheSeatsAreHeldToTheOldLevel(boolean ofRelease04) {
+        Runnable restore = snapshotAll(ofRelease04);
         replaceTheColumn();
 
         restore.run();
@@ -69,8 +71,8 @@ class RestoredInAnUpgradeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void theEpochRisesPastThatOfALostSeat(boolean theOthersAreUpgraded) {
+    @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+    void theEpochRisesPastThatOfALostSeat(boolean theOthersAreUpgraded, boolean ofRelease04) {
         List<SimulatedNode> left = all.subList(0, 2);
         all.getFirst().kill();
         Runnable snapshot = OldCopies.take(all.get(1));
@@ -79,7 +81,9 @@ class RestoredInAnUpgradeTest {
 
         all.forEach(SimulatedNode::cutPower);
         snapshot.run();
-        all.forEach(OldFolders::age);
+        if (ofRelease04) {
+            all.forEach(OldFolders::age);
+        }
         cluster.runFor(SECOND);
         if (theOthersAreUpgraded) {
             upgrade(left);
@@ -107,12 +111,14 @@ class RestoredInAnUpgradeTest {
     }
 
     /** Returns what restores every folder as the manual says. */
-    private Runnable snapshotAll() {
+    private Runnable snapshotAll(boolean ofRelease04) {
         List<Runnable> snapshots = all.stream().map(OldCopies::take).toList();
         return () -> {
             all.forEach(SimulatedNode::kill);
             snapshots.forEach(Runnable::run);
-            all.forEach(OldFolders::age);
+            if (ofRelease04) {
+                all.forEach(OldFolders::age);
+            }
             all.forEach(node -> OldCopies.flag(node, true));
             restart(all);
         };

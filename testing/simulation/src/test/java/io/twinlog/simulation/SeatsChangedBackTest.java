@@ -61,12 +61,16 @@ class SeatsChangedBackTest {
         cluster.nodes().forEach(SimulatedNode::cutPower);
         snapshots.forEach(Runnable::run);
         cluster.nodes().forEach(OldFolders::age);
-        restored.forEach(SimulatedNode::start);
+        restored.forEach(SimulatedNode::startTrustingDisks);
         cluster.runFor(5 * SECOND);
         cluster.await(cluster.declareLost(restored.getFirst(), List.of(first.getLast())));
         cluster.awaitReady(restored);
         write("restored", 100);
+        assertThat(restored.getFirst().node().cluster().status().resetCause())
+                .as("they ran on with no era, as on release 0.4")
+                .contains("lost its majority");
         restored.forEach(SimulatedNode::cutPower);
+        restored.forEach(OldFolders::age);
         upgradeAndGoOnWithout(first.getLast());
 
         intact.forEach(SimulatedNode::start);

@@ -38,6 +38,7 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
     private static final int LAST_DISK_ENTRY_KIND = 2;
     private static final int LAST_COMMAND_KIND = 4;
     private static final String ENGINE_KEYS = "hstbocwp";
+    private static final byte SCHEMA_KEY = 's';
     private static final byte[] ENTRIES_START = {1};
     private static final byte[] ENTRIES_END = {2};
 
@@ -75,8 +76,16 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
                     .tableDisk()
                     .rows()
                     .subMap(new byte[] {StoreKeys.ENGINE}, new byte[] {StoreKeys.ROWS})
-                    .keySet()
-                    .forEach(key -> expect(ENGINE_KEYS.indexOf(key[1]) >= 0, "a new kind of key was stored"));
+                    .forEach(NothingNewEarly::checkStored);
+        }
+    }
+
+    private static void checkStored(byte[] key, byte[] value) {
+        expect(ENGINE_KEYS.indexOf(key[1]) >= 0, "a new kind of key was stored");
+        if (key[1] == SCHEMA_KEY) {
+            ByteSource schema = new ByteSource(value);
+            schema.readVarLong();
+            expect(schema.readVarInt() >= Schema.FIRST_TABLE_ID, "a new form of the schema was stored");
         }
     }
 

@@ -360,8 +360,10 @@ class ChangeTableTest extends EngineScenario {
         assertThat(row.getLong("count")).isOne();
     }
 
-    @Test
-    void andThoughNoNodeAnswersForAWhile() {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void andThoughNoNodeAnswersForAWhile(int level) {
+        restartWith(3, level);
         assertThat(answerWhoseNamesAreOutOfReach(3 * SECOND, true).getLong("count"))
                 .isOne();
     }
@@ -370,6 +372,15 @@ class ChangeTableTest extends EngineScenario {
     void andThoughNoneDoesUntilItsDeadline() {
         assertThat(answerWhoseNamesAreOutOfReach(70 * SECOND, false).getLong("count"))
                 .isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void butIsUnreadableIfTheLockManagerHasForgottenThemToo(int level) {
+        restartWith(3, level);
+        Row row = answerWhoseNamesAreOutOfReach(70 * SECOND, true);
+
+        assertThatThrownBy(() -> row.getLong("count")).hasMessageContaining("its rows cannot be read");
     }
 
     /** Every node freezes when the client first asks for the names. It need not if the lock manager knows them. */

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A client is sent nothing that its version of the protocol lacks. */
 class ProtocolVersionTest extends EngineScenario {
     @ParameterizedTest
-    @CsvSource({"4, 4, 11, 1", "5, 4, 11, 1"})
+    @CsvSource({"4, 4, 11, 1", "5, 4, 11, 1", "5, 5, 11, 1"})
     void aWatchedDeleteComesInTheFormThatWasAgreed(int level, int version, byte tag, int tables) {
         restartWith(3, level);
         await(increment(db, "a", MEMORY));

@@ -7,10 +7,10 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.bugs.KnownBug;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.client.Row;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.WatchEvent;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedClient;
