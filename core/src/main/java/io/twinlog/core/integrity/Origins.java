@@ -1,8 +1,8 @@
 package io.twinlog.core.integrity;
 
 import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.cluster.Provenance;
 import io.twinlog.core.cluster.Seat;
-import io.twinlog.core.cluster.disk.Provenance;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.Store;

@@ -1,6 +1,6 @@
 package io.twinlog.server.storage;
 
-import io.twinlog.core.cluster.disk.Provenance;
+import io.twinlog.core.cluster.Provenance;
 import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.state.Disputes;

@@ -2,6 +2,7 @@ package io.twinlog.core.cluster.disk;
 
 import io.twinlog.core.cluster.DiskMachine;
 import io.twinlog.core.cluster.ForeignFolderException;
+import io.twinlog.core.cluster.Provenance;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Peer;

@@ -1,4 +1,4 @@
-package io.twinlog.core.cluster.disk;
+package io.twinlog.core.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -28,7 +28,7 @@ public record Provenance(String origin, boolean suspect) {
                         values.getLast().isPresent()))));
     }
 
-    static WriteBatch markSuspect() {
+    public static WriteBatch markSuspect() {
         return new WriteBatch().put(SUSPECT, new byte[0]);
     }
 
