@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 
@@ -25,6 +26,9 @@ import javax.net.ssl.SSLSession;
 public final class Tls {
     /** Only a certificate with this organizational unit is a node's, whatever else the authority has signed. */
     public static final String NODE_UNIT = "twinlog-node";
+
+    /** The name that a node offers by ALPN when it dials another as its peer. */
+    public static final String PEER_PROTOCOL = "twinlog/peer";
 
     private final Path certificate;
     private final Path key;
@@ -80,14 +84,28 @@ public final class Tls {
         return current.http();
     }
 
+    /** For a client, or a node of 0.5.0, which does not offer {@link #PEER_PROTOCOL}. */
     public SslHandler accept(ByteBufAllocator allocator) {
         TlsContexts used = current;
-        return tracked(used.seat().newHandler(allocator), used);
+        return tracked(used.clients().newHandler(allocator), used);
+    }
+
+    public SslHandler acceptPeer(ByteBufAllocator allocator) {
+        TlsContexts used = current;
+        return tracked(used.peers().newHandler(allocator), used);
     }
 
     public SslHandler dial(ByteBufAllocator allocator, String host, int port) {
         TlsContexts used = current;
         return tracked(used.dialer().newHandler(allocator, host, port), used);
+    }
+
+    public SslHandler dialPeer(ByteBufAllocator allocator, String host, int port) {
+        SslHandler handler = dial(allocator, host, port);
+        SSLParameters parameters = handler.engine().getSSLParameters();
+        parameters.setApplicationProtocols(new String[] {PEER_PROTOCOL});
+        handler.engine().setSSLParameters(parameters);
+        return handler;
     }
 
     private SslHandler tracked(SslHandler handler, TlsContexts used) {

@@ -8,6 +8,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,9 +17,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.PublicKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -32,7 +35,13 @@ import javax.net.ssl.X509TrustManager;
  * @param expires when the certificate does, or the authority that signed it if that is sooner
  */
 record TlsContexts(
-        Pem pem, SslContext seat, SslContext http, SslContext dialer, X509TrustManager trust, Instant expires) {
+        Pem pem,
+        SslContext peers,
+        SslContext clients,
+        SslContext http,
+        SslContext dialer,
+        X509TrustManager trust,
+        Instant expires) {
     private static final String PROTOCOL = "TLSv1.3";
     private static final List<String> CIPHERS =
             List.of("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256");
@@ -58,12 +67,15 @@ record TlsContexts(
         List<X509Certificate> authorities = certificates(pem.authority, "--tls-ca");
         try {
             X509TrustManager trust = trusting(authorities);
+            SslProvider fastest = fastestFor(chain.getFirst().getPublicKey());
             return new TlsContexts(
                     pem,
-                    build(forServer(pem).trustManager(trust).clientAuth(ClientAuth.OPTIONAL)),
+                    build(forSeat(pem, trust).sslProvider(SslProvider.JDK)),
+                    build(forSeat(pem, trust).sslProvider(fastest)),
                     // HTTP asks for no certificate, or browsers would prompt for one.
-                    build(forServer(pem)),
+                    build(forServer(pem).sslProvider(fastest)),
                     build(SslContextBuilder.forClient()
+                            .sslProvider(SslProvider.JDK)
                             .keyManager(stream(pem.certificate), stream(pem.key))
                             .trustManager(trust)
                             .endpointIdentificationAlgorithm("HTTPS")),
@@ -72,6 +84,18 @@ record TlsContexts(
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException("--tls-key is no unencrypted PKCS #8 key in PEM: " + e.getMessage(), e);
         }
+    }
+
+    /** Netty's default is BoringSSL, whose handshake costs a quarter of the JDK's, but which takes only the usual keys. */
+    private static SslProvider fastestFor(PublicKey key) {
+        boolean usual = key instanceof ECPublicKey curve
+                ? curve.getParams().getOrder().bitLength() <= 384
+                : key.getAlgorithm().equals("RSA");
+        return usual ? SslContext.defaultServerProvider() : SslProvider.JDK;
+    }
+
+    private static SslContextBuilder forSeat(Pem pem, X509TrustManager trust) {
+        return forServer(pem).trustManager(trust).clientAuth(ClientAuth.OPTIONAL);
     }
 
     private static SslContextBuilder forServer(Pem pem) {
@@ -133,7 +157,7 @@ record TlsContexts(
     /** Shakes hands with itself, so that a wrong key, authority, host name or date is found and named. */
     void checkFor(String host) throws IOException {
         SslHandler caller = dialer.newHandler(ByteBufAllocator.DEFAULT, host, 0);
-        EmbeddedChannel server = new EmbeddedChannel(seat.newHandler(ByteBufAllocator.DEFAULT));
+        EmbeddedChannel server = new EmbeddedChannel(peers.newHandler(ByteBufAllocator.DEFAULT));
         EmbeddedChannel client = new EmbeddedChannel(caller);
         try {
             while (carry(client, server) || carry(server, client)) {}

@@ -35,12 +35,23 @@ final class Dialer implements AutoCloseable {
     }
 
     private final @Nullable Tls tls;
+    private final boolean asPeer;
     private final CloseOnError errors = new CloseOnError();
     /** A look-up may block, so each has a thread. A link waits for one look-up before it starts another. */
     private final ExecutorService resolvers = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
+    /** For connections that a node makes as a client, which wait their turn among the other clients'. */
     Dialer(@Nullable Tls tls) {
+        this(tls, false);
+    }
+
+    static Dialer ofPeers(@Nullable Tls tls) {
+        return new Dialer(tls, true);
+    }
+
+    private Dialer(@Nullable Tls tls, boolean asPeer) {
         this.tls = tls;
+        this.asPeer = asPeer;
     }
 
     void dial(String seat, EventLoop thread, Function<Channel, ChannelHandler> handler, Consumer<Result> done) {
@@ -81,7 +92,9 @@ final class Dialer implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         if (tls != null) {
-                            SslHandler encryption = tls.dial(channel.alloc(), address.host(), address.port());
+                            SslHandler encryption = asPeer
+                                    ? tls.dialPeer(channel.alloc(), address.host(), address.port())
+                                    : tls.dial(channel.alloc(), address.host(), address.port());
                             encryption.setCloseNotifyFlushTimeoutMillis(1);
                             channel.pipeline().addLast(encryption);
                         }

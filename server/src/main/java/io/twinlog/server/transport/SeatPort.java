@@ -7,8 +7,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.EventExecutor;
 import io.twinlog.core.port.Access;
 import io.twinlog.core.port.Authenticator;
 import io.twinlog.protocol.ErrorCode;
@@ -18,19 +20,16 @@ import io.twinlog.server.OpenFileBudget;
 import io.twinlog.server.security.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.SequencedSet;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Listens on a seat's address, and tells nodes from clients by the first four bytes that they send. */
 public final class SeatPort implements AutoCloseable {
-    private static final long HELLO_SECONDS = 10;
+    private static final int ACCEPTORS = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8);
     private static final int NODE_READ_BYTES = 256 << 10;
 
     /** Who may come in. */
@@ -42,16 +41,14 @@ public final class SeatPort implements AutoCloseable {
     private final Guard guard;
     private final Detours detours;
     /** They accept connections and do TLS handshakes, which would hold up a worker for milliseconds. */
-    private final EventLoopGroup acceptors =
-            Sockets.threads("acceptor", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8));
+    private final EventLoopGroup acceptors = Sockets.threads("acceptor", ACCEPTORS);
 
     private final CloseOnError errors = new CloseOnError();
     private final AtomicInteger clientCount = new AtomicInteger();
-    private final SequencedSet<Channel> unknown = new LinkedHashSet<>();
-    /** Connections that have not yet said who they are. Past this the oldest goes, so strangers lock nobody out. */
-    private final int mostUnknown = OpenFileBudget.ofThisProcess().strangers();
-    /** This also counts the connections that have no thread yet, or are being closed. */
-    private final Semaphore unknownPlaces = new Semaphore(2 * mostUnknown);
+    private final int strangerPlaces = OpenFileBudget.ofThisProcess().strangers();
+    private final Strangers strangers;
+    /** Empty without TLS. */
+    private final Map<EventExecutor, Handshakes> handshakes = new HashMap<>();
 
     private @Nullable Channel listener;
 
@@ -62,6 +59,11 @@ public final class SeatPort implements AutoCloseable {
         this.peers = peers;
         this.workers = workers;
         this.guard = guard;
+        strangers = new Strangers(strangerPlaces, () -> guard.maxClients() - clientCount.get());
+        Tls tls = guard.tls();
+        if (tls != null) {
+            acceptors.forEach(thread -> handshakes.put(thread, new Handshakes(thread, tls, ACCEPTORS)));
+        }
     }
 
     /** Returns the address that it listens on. */
@@ -70,7 +72,11 @@ public final class SeatPort implements AutoCloseable {
                 .group(acceptors)
                 .channel(Sockets.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .handler(new AcceptLimit(_ -> unknownPlaces.tryAcquire()))
+                // The kernel's queue is emptied at once. In there, peers would wait behind clients who have left.
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(strangerPlaces))
+                .handler(new AcceptLimit(_ -> strangers.reserve()))
                 .childOption(ChannelOption.ALLOCATOR, KeptBuffers.SHARED)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(new ChannelInitializer<>() {
@@ -91,26 +97,15 @@ public final class SeatPort implements AutoCloseable {
     }
 
     private void accept(Channel channel) {
-        synchronized (unknown) {
-            unknown.add(channel);
-            if (unknown.size() > mostUnknown) {
-                Sockets.close(unknown.removeFirst());
-            }
-        }
-        var timeout = channel.eventLoop().schedule(() -> Sockets.close(channel), HELLO_SECONDS, TimeUnit.SECONDS);
-        AtomicBoolean holdsPlace = new AtomicBoolean(true);
-        Runnable settled = () -> {
-            timeout.cancel(false);
-            if (holdsPlace.getAndSet(false)) {
-                unknownPlaces.release();
-            }
-            synchronized (unknown) {
-                unknown.remove(channel);
-            }
-        };
-        channel.closeFuture().addListener(_ -> settled.run());
-        if (guard.tls() != null) {
-            channel.pipeline().addLast(guard.tls().accept(channel.alloc()));
+        Strangers.Stranger stranger = strangers.add(channel);
+        Runnable settled = stranger::release;
+        Handshakes ofThread = handshakes.get(channel.eventLoop());
+        if (ofThread != null) {
+            ofThread.secure(channel, stranger::onHandshakeBegun);
+            settled = () -> {
+                stranger.release();
+                ofThread.onFinished(channel);
+            };
         }
         ReadSizes sizes = new ReadSizes();
         channel.config().setRecvByteBufAllocator(sizes);
