@@ -66,4 +66,3 @@ None of these was built. They were judged from the formats.
 - A table that was made below level 5 has no `madeIn`, and a drop below level 5 leaves no tombstone.
 - After 256 drops, a new table takes the oldest tombstone's version for `nameFreedAt`. A watch from before that, and so from before its table was made, ends as `dropped` where it would have had a reset or a gap. Version `0.0` is exempt.
 - A bare version names no history. If every disk goes back in secret and an epoch is used again, a new watch cannot tell. Nor does the client attach to a lock manager whose registration is lower than one that it has seen, since that may be a [stray founder](bugs/h10-folder-from-before-the-cluster-grew.md).
-- A watch whose node missed both a drop and the new table hears of a reset first, and of the drop when it has resumed. A reader that leaves between the two, and starts a new watch from the reset's version, follows the new table. It has been told to list the table again.

@@ -10,6 +10,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [In a storm of transactions, refusals come after their deadlines](f7-a-storm-of-transactions-ends-late.md) | Open |
 | [Under overload, followers fall behind and many calls are refused](f7-overload-pushes-followers-out.md) | Open |
 | [With a thousand clients in one process, calls end late](j8-a-thousand-clients-end-calls-late.md) | Open |
+| [A resumed watch misses a drop that was made below feature level 5](a-drop-below-level-5-is-forgotten.md) | Open |
 | [A committed HTTP write is told "unknown" when its answer has no room](k11-http-answer-without-room.md) | Open |
 | [A late answer's names are not known if no node gives them](s9-late-names-that-no-node-gives.md) | Partly fixed |
 | [A seat that missed a change back on 0.4.0 never rejoins after an era](seats-that-changed-back-on-0-4.md) | Open |
@@ -329,6 +330,8 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Transactions that waited to begin had no limit](waiting-transactions-have-no-limit.md) | Fixed |
 | [An answer differed from its version by a column that was added meanwhile](s9-a-column-is-added-during-a-call.md) | Fixed |
 | [A watch that was resumed across a reset missed the drop of its table](a-resumed-watch-misses-a-drop.md) | Fixed |
+| [A gap or a reset took a watch past the drop of its table](a-gap-or-reset-passes-a-drop.md) | Fixed |
+| [A watch from version 0.0 skipped the changes of a dropped table](a-watch-from-zero-skips-a-table.md) | Fixed |
 | [Two histories from one snapshot gave their tables the same ids](two-histories-share-table-ids.md) | Fixed |
 | [A mirror's row threw `no_such_column` during a rename](a-mirrors-row-changes-its-names.md) | Fixed |
 | [A proxy repeated a write whose outcome was unknown](a-proxy-repeats-an-unknown-outcome.md) | Fixed |

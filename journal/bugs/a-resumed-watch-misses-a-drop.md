@@ -6,4 +6,4 @@
 - **Fix.** From feature level 5 a table's [identity](../identities.md) says when the last table of its name was dropped. A node that starts a watch from before that says so (`WatchTarget`), and the client ends the watch with a gap and `dropped` unless another node still has the old table's changes.
   The gap has the old version, so a reader that resumes from it is told again.
 - **Test.** `WatchedSchemaTest`: `soDoesANewWatchThatResumesFromAVersionOfThatTable` and `andOneOnANodeThatHasRestartedSinceTheDrop`. `aWatchThatMissedNoDropOfItsTableGoesOnAfterAReset` guards against a false `dropped`.
-- **Cost.** Nodes keep tombstones of the last 256 drops. A drop below level 5 leaves none.
+- **Cost.** Nodes keep tombstones of the last 256 drops. A drop below level 5 [leaves none](a-drop-below-level-5-is-forgotten.md).
