@@ -95,7 +95,7 @@ final class MirrorFeed {
         this.listing = new Listing();
         this.progressedAt = calls.timing().now();
         this.askedAt = progressedAt;
-        var unused = Watch.open(calls, table.name(), prefix, null, mailbox, this::onEventOrTear)
+        var unused = Watch.open(calls, table.name(), prefix, null, mailbox, true, this::onEventOrTear)
                 .whenCompleteAsync(this::onWatchStarted, mailbox);
     }
 

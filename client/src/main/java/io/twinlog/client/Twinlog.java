@@ -187,7 +187,7 @@ public final class Twinlog implements AutoCloseable {
 
     public CompletableFuture<Watch> watchAsync(
             String table, List<Value> prefix, @Nullable Version after, Consumer<WatchEvent> listener) {
-        return Watch.open(calls, table, prefix, after, new Mailbox(calls.driver()), listener);
+        return Watch.open(calls, table, prefix, after, new Mailbox(calls.driver()), false, listener);
     }
 
     /** A local copy of a table, returned once it is whole. */

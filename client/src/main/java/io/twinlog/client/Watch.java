@@ -27,24 +27,27 @@ public final class Watch implements AutoCloseable {
     private volatile Version start = Version.ZERO;
     private volatile boolean closed;
 
-    private Watch(Calls calls, Command.Watch what, Mailbox mailbox, Consumer<WatchEvent> listener) {
+    private Watch(Calls calls, Command.Watch what, Mailbox mailbox, boolean eager, Consumer<WatchEvent> listener) {
         this.calls = calls;
         this.mailbox = mailbox;
         this.listener = listener;
         this.started = calls.promise();
-        this.subscription = new Subscription(what.table(), what.prefix(), what.after(), calls.terms(), new Feed());
+        this.subscription =
+                new Subscription(what.table(), what.prefix(), what.after(), calls.terms(), eager, new Feed());
     }
 
+    /** @param eager whether the listener must hear at once when only the version has moved */
     static CompletableFuture<Watch> open(
             Calls calls,
             String table,
             List<Value> prefix,
             @Nullable Version after,
             Mailbox mailbox,
+            boolean eager,
             Consumer<WatchEvent> listener) {
         Command.Watch what = new Command.Watch(table, List.copyOf(prefix), after);
         Calls.check(what);
-        Watch watch = new Watch(calls, what, mailbox, listener);
+        Watch watch = new Watch(calls, what, mailbox, eager, listener);
         calls.driver().execute(() -> calls.core().watch(watch.subscription));
         return watch.started;
     }

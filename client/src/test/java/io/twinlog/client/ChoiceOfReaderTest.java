@@ -29,7 +29,7 @@ class ChoiceOfReaderTest extends ScriptedTest {
     void aWatchAsksEveryNodeBeforeItAsksOneAgain() {
         var unused = cluster.connect(options).watchAsync("memory", List.of(), null, event -> {});
 
-        assertThat(refuse(3, 600)).containsExactly(A, B, C);
+        assertThat(refuse(3, 600)).startsWith(A).containsExactlyInAnyOrder(A, B, C);
         assertThat(refuse(3, 600)).containsExactlyInAnyOrder(A, B, C);
     }
 

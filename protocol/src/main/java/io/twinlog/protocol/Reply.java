@@ -58,7 +58,38 @@ public sealed interface Reply {
      *
      * @param through no change up to this version is still to come: resume after it
      */
-    record Changes(long sequence, int tableId, List<Change> changes, Version through) implements Reply {}
+    record Changes(long sequence, int tableId, List<Change> changes, Version through) implements Reply {
+        /** A client whose listener keeps up takes a batch of this size, so a node gathers no larger one from several entries. */
+        public static final long SMALL_BYTES = 64 << 10;
+
+        private static final long OVERHEAD_BYTES = 128;
+
+        /** What it takes to hold a batch of these changes. */
+        public static long heapBytes(List<Change> changes) {
+            long bytes = OVERHEAD_BYTES;
+            for (Change change : changes) {
+                bytes += OVERHEAD_BYTES + change.key().length + length(change.oldValue()) + length(change.newValue());
+            }
+            return bytes;
+        }
+
+        private static int length(byte @Nullable [] value) {
+            return value == null ? 0 : value.length;
+        }
+    }
+
+    /**
+     * From version 5. It stands for the same {@link Changes} in each of these watches.
+     *
+     * @param changes encoded, so that a node does that once for all of its connections
+     */
+    record SharedChanges(List<Long> sequences, int tableId, byte[] changes, Version through) implements Reply {}
+
+    /**
+     * From version 5. No change up to this version is still to come in any watch that the node has started on this
+     * connection, apart from the lagging ones.
+     */
+    record WatchProgress(Version through, List<Long> lagging) implements Reply {}
 
     /** From version 4. The changes that follow in this watch were made under these names. */
     record WatchedTable(long sequence, Table table) implements Reply {}

@@ -59,7 +59,12 @@ public final class ClientCore {
         session = new Session(timing, locator, catalog, this::nextSequence, this::onRefused);
         localCalls = new LocalCalls(timing, nodes, locator, catalog, this::nextSequence, session, this::onRefused);
         watches = new Watches(
-                timing, nodes, catalog, this::nextSequence, settings.holdings().changes());
+                timing,
+                nodes,
+                locator,
+                catalog,
+                this::nextSequence,
+                settings.holdings().changes());
         transactions = new OpenTransactions(driver, timing);
         ticker = new Alarm(driver, timing, this::tick);
         retryAlarm = new Alarm(driver, timing, this::retryDue);
@@ -310,6 +315,12 @@ public final class ClientCore {
                 }
             } else if (reply instanceof Reply.Changes changes) {
                 watches.onChanges(changes);
+                wake();
+            } else if (reply instanceof Reply.SharedChanges shared) {
+                watches.onChanges(shared);
+                wake();
+            } else if (reply instanceof Reply.WatchProgress progress) {
+                watches.onProgress(connection, progress);
                 wake();
             } else if (reply instanceof Reply.AnswerTables tables) {
                 session.onTables(tables);

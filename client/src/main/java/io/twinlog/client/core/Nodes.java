@@ -7,6 +7,7 @@ import io.twinlog.protocol.Request;
 import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,8 @@ final class Nodes {
     private final Connection.Listener listener;
     private final Map<String, Node> byAddress = new LinkedHashMap<>();
     private final List<Node> preferredReaders = new ArrayList<>();
+    private final List<String> readFrom;
+    private final long orderSeed;
     private final List<Node> detours = new ArrayList<>();
     private volatile List<String> seats = List.of();
     private long clusterId;
@@ -46,11 +49,20 @@ final class Nodes {
         this.listener = listener;
         settings.addresses().forEach(address -> byAddress.putIfAbsent(address, new Node(address, true)));
         List<Node> given = new ArrayList<>(byAddress.values());
-        Collections.rotate(given, Math.floorMod(driver.randomLong(), given.size()));
+        orderSeed = driver.randomLong();
+        Collections.rotate(given, Math.floorMod(orderSeed, given.size()));
+        // Otherwise all the readers of a node that fails would go to the same next one.
+        shuffle(given.subList(1, given.size()));
+        readFrom = settings.readFrom();
         for (String address : settings.readFrom()) {
             preferredReaders.add(byAddress.computeIfAbsent(address, unused -> new Node(address, true)));
         }
         preferredReaders.addAll(given);
+    }
+
+    /** The order differs between clients, and stays the same for one. */
+    private void shuffle(List<Node> some) {
+        some.sort(Comparator.comparingLong(node -> Long.reverse(node.address.hashCode() * orderSeed) * orderSeed));
     }
 
     Node at(String address) {
@@ -104,11 +116,24 @@ final class Nodes {
         }
     }
 
-    /** The best node for a read or a watch, apart from those that it has tried, or null if none looks well. */
+    /** The best node for a read, apart from those that it has tried, or null if none looks well. */
     @Nullable
     Connection reader(long now, Tried tried) {
         Connection preferred = firstWell(preferredReaders, now, tried);
         return preferred != null ? preferred : firstWell(byAddress.values(), now, tried);
+    }
+
+    /** The same for a watch. Unless it was asked for, the lock manager is the last of the given nodes, or of the others. */
+    @Nullable
+    Connection watchHost(long now, Tried tried, @Nullable Connection manager) {
+        List<Node> others = all();
+        others.removeAll(preferredReaders);
+        shuffle(others);
+        List<Node> order = new ArrayList<>(preferredReaders);
+        order.addAll(others);
+        Node busy = manager == null || readFrom.contains(manager.node.address) ? null : manager.node;
+        order.sort(Comparator.<Node, Boolean>comparing(node -> !node.given).thenComparing(node -> node == busy));
+        return firstWell(order, now, tried);
     }
 
     /** A node that has lost its leader is avoided, but if no other is well it can still serve a stale read. */

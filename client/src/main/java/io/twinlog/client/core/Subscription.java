@@ -70,6 +70,15 @@ public final class Subscription {
     int gapsInARow;
     boolean started;
 
+    /** Whether its present node has started it. */
+    boolean accepted;
+
+    /** Whether it resumed, or fell behind, and its node has not since said that it is current. */
+    boolean lagging;
+
+    /** Whether its listener hears at once when only the version has moved, however many watches the client has. */
+    final boolean eager;
+
     /** Until when a node that has taken the watch vouches for it, by having been heard from. Zero if none has taken it. */
     volatile long fedUntil;
     /** The weight of the batch that there was no room for. Until there is, the watch holds nothing on any node. */
@@ -80,7 +89,13 @@ public final class Subscription {
     String trouble = "no node has answered";
 
     public Subscription(
-            String table, List<Value> prefix, @Nullable Version after, Call.Terms terms, Listener listener) {
+            String table,
+            List<Value> prefix,
+            @Nullable Version after,
+            Call.Terms terms,
+            boolean eager,
+            Listener listener) {
+        this.eager = eager;
         this.table = table;
         this.prefix = prefix;
         this.after = after;

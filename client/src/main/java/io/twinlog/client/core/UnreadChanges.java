@@ -2,7 +2,6 @@ package io.twinlog.client.core;
 
 import io.twinlog.protocol.Reply;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /** Bounds the changes that a client's listeners have yet to finish with. One batch fits when there is no other. */
 final class UnreadChanges implements ChangeRoom {
@@ -11,9 +10,7 @@ final class UnreadChanges implements ChangeRoom {
     /** Past this nothing queues behind a busy listener, so that a few stalled ones cannot take the whole of the room. */
     private static final long QUEUEING_BYTES = CLIENT_BYTES / 2;
     /** A watch whose listener keeps up gets batches this small, however far behind the others are. */
-    private static final long SMALL_BYTES = 64 << 10;
-
-    private static final int OVERHEAD_BYTES = 128;
+    private static final long SMALL_BYTES = Reply.Changes.SMALL_BYTES;
 
     private final AtomicLong total = new AtomicLong();
 
@@ -35,17 +32,5 @@ final class UnreadChanges implements ChangeRoom {
     @Override
     public void add(long bytes) {
         total.addAndGet(bytes);
-    }
-
-    static long weigh(Reply.Changes batch) {
-        long bytes = OVERHEAD_BYTES;
-        for (Reply.Change change : batch.changes()) {
-            bytes += OVERHEAD_BYTES + change.key().length + length(change.oldValue()) + length(change.newValue());
-        }
-        return bytes;
-    }
-
-    private static int length(byte @Nullable [] value) {
-        return value == null ? 0 : value.length;
     }
 }

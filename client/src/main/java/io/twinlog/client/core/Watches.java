@@ -8,11 +8,14 @@ import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.WatchTarget;
-import java.util.ArrayList;
+import io.twinlog.protocol.wire.ReplyCodec;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -21,18 +24,31 @@ public final class Watches {
     private static final int START_TIMEOUT_MS = 1000;
     private static final int MOST_GAPS_DOUBTED = 4;
 
+    // Waking its listener is most of what an idle watch costs, so listeners take turns to hear that only the version
+    // has moved.
+    private static final long TURN_PERIOD = 80 * Timing.MS;
+    private static final int FEWEST_IN_A_TURN = 8;
+    private static final int MOST_TURNS = 32;
+
     private final Timing timing;
     private final Nodes nodes;
+    private final WatchPlacement placement;
     private final Catalog catalog;
     private final LongSupplier sequences;
     private final ChangeRoom unread;
-    private final List<Subscription> all = new ArrayList<>();
+    private final Set<Subscription> all = new LinkedHashSet<>();
     private final Map<Long, Subscription> bySequence = new HashMap<>();
 
-    Watches(Timing timing, Nodes nodes, Catalog catalog, LongSupplier sequences, ChangeRoom unread) {
+    /** The watches that have got further than their listeners have heard, with no changes on the way. */
+    private final Set<Subscription> untold = new LinkedHashSet<>();
+
+    private long nextTurnAt;
+
+    Watches(Timing timing, Nodes nodes, Locator locator, Catalog catalog, LongSupplier sequences, ChangeRoom unread) {
         this.unread = unread;
         this.timing = timing;
         this.nodes = nodes;
+        this.placement = new WatchPlacement(timing, nodes, locator);
         this.catalog = catalog;
         this.sequences = sequences;
     }
@@ -44,10 +60,11 @@ public final class Watches {
 
     public void cancel(Subscription watch) {
         all.remove(watch);
+        untold.remove(watch);
         stop(watch);
     }
 
-    /** Returns whether any watch is without a node. */
+    /** Returns whether any watch is without a node, or has progress still to tell. */
     boolean tick(long now) {
         boolean homeless = false;
         long promisedBytes = 0;
@@ -69,12 +86,20 @@ public final class Watches {
             } else if (watch.connection == null && now >= watch.retryAt) {
                 start(watch, now);
             }
-            if (watch.fedUntil != 0) {
+            if (watch.accepted) {
                 noteFed(watch);
             }
             homeless |= !watch.started || watch.connection == null;
         }
-        return homeless;
+        placement.toMoveOffManager(all, now).forEach(watch -> move(watch, now));
+        tellProgress(now);
+        return homeless || !untold.isEmpty();
+    }
+
+    /** Its node is well, so what that has vouched for still holds. */
+    private void move(Subscription watch, long now) {
+        release(watch);
+        start(watch, now);
     }
 
     private static void noteFed(Subscription watch) {
@@ -84,11 +109,12 @@ public final class Watches {
     private void start(Subscription watch, long now) {
         String chosen = watch.terms.node();
         Connection connection =
-                chosen != null ? nodes.connectIfRested(nodes.at(chosen), now) : nodes.reader(now, watch.tried);
+                chosen != null ? nodes.connectIfRested(nodes.at(chosen), now) : placement.choose(now, watch.tried);
         if (connection == null) {
             watch.tried = Tried.NONE;
         } else {
             watch.connection = connection;
+            watch.lagging = watch.after != null;
             watch.askedIn = catalog.newest().history();
             watch.sequence = sequences.getAsLong();
             bySequence.put(watch.sequence, watch);
@@ -100,6 +126,11 @@ public final class Watches {
     }
 
     private void stop(Subscription watch) {
+        watch.fedUntil = 0;
+        release(watch);
+    }
+
+    private void release(Subscription watch) {
         Connection connection = watch.connection;
         if (connection != null) {
             connection.send(new Request.Unwatch(watch.sequence));
@@ -108,7 +139,7 @@ public final class Watches {
             bySequence.remove(watch.sequence);
             watch.connection = null;
             watch.names = null;
-            watch.fedUntil = 0;
+            watch.accepted = false;
         }
     }
 
@@ -146,6 +177,7 @@ public final class Watches {
             return false;
         }
         watch.tried = Tried.NONE;
+        watch.accepted = true;
         watch.offered = WatchTarget.decode(done.result());
         noteFed(watch);
         Schema served = Objects.requireNonNull(watch.connection).schema();
@@ -188,36 +220,97 @@ public final class Watches {
         }
     }
 
+    void onChanges(Reply.SharedChanges shared) {
+        List<Reply.Change> changes = ReplyCodec.decodeChanges(shared.changes());
+        long bytes = Reply.Changes.heapBytes(changes);
+        for (long sequence : shared.sequences()) {
+            onChanges(new Reply.Changes(sequence, shared.tableId(), changes, shared.through()), bytes);
+        }
+    }
+
     void onChanges(Reply.Changes changes) {
+        onChanges(changes, Reply.Changes.heapBytes(changes.changes()));
+    }
+
+    private void onChanges(Reply.Changes changes, long bytes) {
         Subscription watch = bySequence.get(changes.sequence());
-        if (watch == null) {
+        if (watch == null || !acceptFedTable(watch, changes.tableId())) {
             return;
         }
-        if (watch.offered.tableId() == 0 || watch.offered.isSuccessor()) {
-            // A node of release 0.5 names the table only here, and one that has the changes knows of every drop among
-            // them.
-            watch.offered = new WatchTarget(changes.tableId(), watch.offered.madeIn(), false);
-        }
-        if (!acceptOfferedTable(watch)) {
-            return;
-        }
+        watch.lagging &= !changes.changes().isEmpty();
         if (changes.through().equals(watch.after)) {
             return;
         }
         watch.gapsInARow = 0;
-        long bytes = UnreadChanges.weigh(changes);
         if (unread.hasRoom(watch.unreadBytes.get(), bytes)) {
-            // The watch moves on only once its listener has the changes, which a full heap can prevent.
-            Schema names = watch.names != null
-                    ? watch.names
-                    : Objects.requireNonNull(watch.connection).schema();
-            watch.listener.onChanges(changes, names, () -> addUnread(watch, -bytes));
-            watch.after = changes.through();
-            watch.toldOfLoss = false;
-            addUnread(watch, bytes);
+            tell(watch, changes, bytes);
         } else {
             watch.declinedBytes = bytes;
             stop(watch);
+        }
+    }
+
+    private boolean acceptFedTable(Subscription watch, int tableId) {
+        if (watch.offered.tableId() == 0 || watch.offered.isSuccessor()) {
+            // A node of release 0.5 names the table only here, and one that has the changes knows of every drop among
+            // them.
+            watch.offered = new WatchTarget(tableId, watch.offered.madeIn(), false);
+        }
+        return acceptOfferedTable(watch);
+    }
+
+    private void tell(Subscription watch, Reply.Changes changes, long bytes) {
+        Schema served = watch.connection == null ? catalog.newest() : watch.connection.schema();
+        // The watch moves on only once its listener has the changes, which a full heap can prevent.
+        watch.listener.onChanges(changes, watch.names != null ? watch.names : served, () -> addUnread(watch, -bytes));
+        watch.after = changes.through();
+        watch.toldOfLoss = false;
+        untold.remove(watch);
+        addUnread(watch, bytes);
+    }
+
+    void onProgress(Connection connection, Reply.WatchProgress progress) {
+        Set<Long> lagging = new HashSet<>(progress.lagging());
+        for (Subscription watch : List.copyOf(all)) {
+            if (watch.connection == connection && watch.accepted) {
+                watch.lagging = lagging.contains(watch.sequence);
+                if (!watch.lagging && acceptFedTable(watch, watch.offered.tableId())) {
+                    advance(watch, progress.through());
+                }
+            }
+        }
+        tellProgress(timing.now());
+    }
+
+    private void advance(Subscription watch, Version through) {
+        if (!through.equals(watch.after)) {
+            untold.add(watch);
+            watch.after = through;
+            watch.gapsInARow = 0;
+            watch.toldOfLoss = false;
+            if (watch.eager) {
+                tellProgress(watch);
+            }
+        }
+    }
+
+    private void tellProgress(long now) {
+        if (!untold.isEmpty() && now >= nextTurnAt) {
+            nextTurnAt = now + TURN_PERIOD;
+            int turn = Math.max(FEWEST_IN_A_TURN, all.size() / MOST_TURNS);
+            untold.stream().limit(turn).toList().forEach(this::tellProgress);
+        }
+    }
+
+    /** A listener that is busy goes to the back of the line. */
+    private void tellProgress(Subscription watch) {
+        if (watch.unreadBytes.get() == 0) {
+            Version through = Objects.requireNonNull(watch.after);
+            Reply.Changes none = new Reply.Changes(watch.sequence, watch.target.tableId(), List.of(), through);
+            tell(watch, none, Reply.Changes.heapBytes(none.changes()));
+        } else {
+            untold.remove(watch);
+            untold.add(watch);
         }
     }
 
@@ -270,6 +363,7 @@ public final class Watches {
             stop(watch);
             watch.gapsInARow = 0;
             tell.accept(next);
+            untold.remove(watch);
             watch.after = next;
             watch.toldOfLoss = true;
             start(watch, timing.now());

@@ -1,6 +1,7 @@
 package io.twinlog.core.callers;
 
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.wire.Wire;
 
 /** A session as the loop sees it. Whatever is asked here is done by the session's worker, in order. */
 public interface ClientConnection {
@@ -16,6 +17,11 @@ public interface ClientConnection {
     /** Whether it may be sent one answer that it asks for. Others' unread replies seldom stand in the way of that. */
     default boolean hasRoomForAnswer() {
         return !congested();
+    }
+
+    /** The version in the last welcome that it was sent. */
+    default int protocolVersion() {
+        return Wire.LOWEST_VERSION;
     }
 
     /** Who authenticated, or empty when no credentials are needed. Clients' records and leases belong to it. */

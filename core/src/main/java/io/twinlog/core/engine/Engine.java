@@ -81,7 +81,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         diskRows = new DiskRows(gate, ports.random().nextLong(), settings.cacheBytes(), settings.recentBytes());
         calls = new PeerCalls(logs, clock, ports.random().nextLong(), this::answerPeer);
         barrier = new ReadBarrier(logs, calls);
-        watches = new Watches(logs, settings.historyBytes(), this::whenCurrent, this::memory);
+        watches = new Watches(logs, clock, settings.historyBytes(), this::whenCurrent, this::memory);
         diskSource = new DiskSource(
                 logs,
                 clock,
@@ -245,6 +245,10 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
     /** Ends a pass. Returns the nanoseconds until work that the logs have made possible since {@link #poll} can be done. */
     public long endPass() {
         letWorkersIn();
+        return Math.min(watches.endPass(), logWaitNanos());
+    }
+
+    private long logWaitNanos() {
         if (roles.hasWork()) {
             return 0;
         } else if (roles.last() instanceof Role.Leading leading) {

@@ -28,6 +28,16 @@ public record OldRows(List<ByteSource> shares, byte[] parts) {
                 in.readList(ByteSource::readVarInt).stream().map(in::readSlice).toList(), parts);
     }
 
+    /** The bytes that have yet to be read. */
+    public long bytes() {
+        return shares.stream().mapToLong(ByteSource::remaining).sum();
+    }
+
+    public void skip(int image) {
+        ByteSource share = shareOf(image);
+        share.skip(Math.max(share.readInt(), 0));
+    }
+
     /** The share whose next row is that of this image. The caller reads or skips the row of each image in turn. */
     public ByteSource shareOf(int image) {
         return shares.get(shares.size() == 1 ? 0 : RowImages.ownerOf(parts[image], shares.size()));

@@ -121,12 +121,6 @@ public final class Writes {
         return length == NONE ? null : undo.readRaw(length);
     }
 
-    public void skipOldValue(ByteSource undo) {
-        if (!onDisk) {
-            undo.skip(Math.max(undo.readInt(), 0));
-        }
-    }
-
     private byte @Nullable [] copy(int offset, int length) {
         return length == NONE ? null : Arrays.copyOfRange(array(), offset, offset + length);
     }

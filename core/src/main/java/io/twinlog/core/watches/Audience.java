@@ -7,142 +7,161 @@ import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Reply;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** Watches by table and key prefix, so that an entry is read once however many are watching. */
+/** Watches by table and key prefix. A write costs about one look-up for each column of its key, however many they are. */
 final class Audience {
-    /**
-     * What one entry holds for one watch. The list is shared, and does not change.
-     */
-    record News(Watch watch, List<Reply.Change> changes, boolean tableDropped) {}
+    /** What one entry holds for the watches. */
+    record News(Map<Group, List<Reply.Change>> changes, List<Alteration> alterations) {}
 
-    /** The watches of one prefix. */
-    private static final class Group {
-        final Set<Watch> watches = new LinkedHashSet<>();
-        List<Reply.Change> changes = new ArrayList<>();
+    /** A change of the schema. The name is empty unless it drops a table. */
+    record Alteration(long position, String droppedTable) {}
+
+    private static final class Prefixes {
+        /** Prefixes are comparable, so keys that were chosen to collide cost only a logarithm. */
+        final Map<Prefix, Group> groups = new LinkedHashMap<>();
+
+        final Int2IntCounterMap groupsOfLength = new Int2IntCounterMap(0);
     }
 
-    /** A write to a disk table carries its own old row. */
-    private static final ByteSource NO_OLD_ROWS = new ByteSource(new byte[0]);
+    /** Part of an array, compared by its bytes. */
+    private record Prefix(byte[] array, int from, int to) implements Comparable<Prefix> {
+        Prefix(Watch watch) {
+            this(watch.prefix, 0, watch.prefix.length);
+        }
 
-    private final Int2ObjectHashMap<NavigableMap<byte[], Group>> tables = new Int2ObjectHashMap<>();
-    private final Set<Watch> all = new LinkedHashSet<>();
+        @Override
+        public int compareTo(Prefix other) {
+            return Arrays.compare(array, from, to, other.array, other.from, other.to);
+        }
 
-    Set<Watch> all() {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Prefix prefix && compareTo(prefix) == 0;
+        }
+
+        @Override
+        public int hashCode() {
+            return ByteBuffer.wrap(array, from, to - from).hashCode();
+        }
+    }
+
+    private final Int2ObjectHashMap<Prefixes> tables = new Int2ObjectHashMap<>();
+
+    boolean isEmpty() {
+        return tables.isEmpty();
+    }
+
+    /** A copy. */
+    List<Watch> all() {
+        List<Watch> all = new ArrayList<>();
+        for (Prefixes prefixes : tables.values()) {
+            prefixes.groups.values().forEach(group -> all.addAll(group.watches));
+        }
         return all;
     }
 
     void add(Watch watch) {
-        all.add(watch);
-        tables.computeIfAbsent(watch.table.id(), (int _) -> new TreeMap<>(Arrays::compareUnsigned))
-                .computeIfAbsent(watch.prefix, _ -> new Group())
-                .watches
-                .add(watch);
+        Prefixes prefixes = tables.computeIfAbsent(watch.table.id(), (int _) -> new Prefixes());
+        Group group = prefixes.groups.computeIfAbsent(new Prefix(watch), _ -> new Group());
+        if (group.watches.isEmpty()) {
+            prefixes.groupsOfLength.incrementAndGet(watch.prefix.length);
+        }
+        group.watches.add(watch);
     }
 
     void remove(Watch watch) {
-        if (!all.remove(watch)) {
-            return;
+        Prefixes prefixes = Objects.requireNonNull(tables.get(watch.table.id()));
+        Group left = prefixes.groups.computeIfPresent(
+                new Prefix(watch), (_, group) -> group.watches.remove(watch) && group.watches.isEmpty() ? null : group);
+        if (left == null) {
+            prefixes.groupsOfLength.decrementAndGet(watch.prefix.length);
         }
-        NavigableMap<byte[], Group> prefixes = Objects.requireNonNull(tables.get(watch.table.id()));
-        prefixes.computeIfPresent(
-                watch.prefix, (_, group) -> group.watches.remove(watch) && group.watches.isEmpty() ? null : group);
-        if (prefixes.isEmpty()) {
+        if (prefixes.groups.isEmpty()) {
             tables.remove(watch.table.id());
         }
     }
 
-    /** Whether the entry writes a table that is watched, or changes the schema. Otherwise it need not be read. */
-    boolean mayHaveNews(byte[] entry) {
+    /** @param oldRows is asked only if a watched row of a memory table has changed */
+    News read(byte[] entry, Supplier<OldRows> oldRows) {
+        News news = new News(new LinkedHashMap<>(), new ArrayList<>());
+        Decoder decoder = new Decoder(oldRows);
         for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {
-            for (Writes writes = record.writes(); writes.next(); ) {
-                if (tables.containsKey(writes.tableId())) {
-                    return true;
-                }
-            }
-            if (record.schemaChange() != null) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Returns at most one item for each watch. */
-    Collection<News> read(byte[] entry, OldRows oldRows) {
-        List<Group> touched = new ArrayList<>();
-        Map<String, Long> drops = new HashMap<>();
-        int images = 0;
-        for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {
-            for (Writes writes = record.writes(); writes.next(); ) {
-                NavigableMap<byte[], Group> prefixes = tables.get(writes.tableId());
-                ByteSource undo = writes.onDisk() ? NO_OLD_ROWS : oldRows.shareOf(images++);
-                if (prefixes == null || !collect(record, writes, undo, prefixes, touched)) {
-                    writes.skipOldValue(undo);
+            for (Writes write = record.writes(); write.next(); decoder.pass(write)) {
+                Prefixes prefixes = tables.get(write.tableId());
+                if (prefixes != null) {
+                    collect(record, write, decoder, prefixes, news);
                 }
             }
             SchemaChange change = record.schemaChange();
-            if (change != null && !change.droppedTable().isEmpty()) {
-                drops.put(change.droppedTable(), record.position());
+            if (change != null) {
+                news.alterations.add(new Alteration(record.position(), change.droppedTable()));
             }
         }
-        Map<Watch, News> news = new LinkedHashMap<>();
-        for (Group group : touched) {
-            group.watches.forEach(watch -> news.put(watch, new News(watch, group.changes, false)));
-            group.changes = new ArrayList<>();
-        }
-        if (!drops.isEmpty()) {
-            noteDrops(drops, news);
-        }
-        return news.values();
+        return news;
     }
 
-    private static Reply.Change change(MemoryEntry record, Writes write, byte[] key, ByteSource undo) {
-        byte[] value = write.value();
-        return new Reply.Change(
-                record.position(), key, write.oldValue(undo), value, value == null ? record.deleteCause() : null);
-    }
-
-    /** A drop waits until the last write to its table is committed, so the two are never in one entry. */
-    private void noteDrops(Map<String, Long> drops, Map<Watch, News> news) {
-        for (Watch watch : all) {
-            if (drops.getOrDefault(watch.table.name(), 0L) > watch.position) {
-                news.put(watch, new News(watch, List.of(), true));
-            }
-        }
-    }
-
-    /** Returns whether anyone watches the row. Only then is the change decoded. */
-    private static boolean collect(
-            MemoryEntry record,
-            Writes write,
-            ByteSource undo,
-            NavigableMap<byte[], Group> prefixes,
-            List<Group> touched) {
-        byte[] key = write.key();
+    private static void collect(MemoryEntry record, Writes write, Decoder decoder, Prefixes prefixes, News news) {
+        byte[] array = write.array();
+        int start = write.keyOffset();
         Reply.Change change = null;
-        for (int end = 0; ; end = Keys.columnEnd(key, end)) {
-            Group group = prefixes.get(Arrays.copyOf(key, end));
+        for (int end = start; ; end = Keys.columnEnd(array, end)) {
+            Group group = prefixes.groupsOfLength.get(end - start) > 0
+                    ? prefixes.groups.get(new Prefix(array, start, end))
+                    : null;
             if (group != null) {
-                change = change == null ? change(record, write, key, undo) : change;
-                if (group.changes.add(change) && group.changes.size() == 1) {
-                    touched.add(group);
-                }
+                change = change == null ? decoder.decode(record, write) : change;
+                news.changes.computeIfAbsent(group, _ -> new ArrayList<>()).add(change);
             }
-            if (end == key.length) {
-                return change != null;
+            if (end - start == write.keyLength()) {
+                return;
             }
+        }
+    }
+
+    /** Pairs an entry's writes with the rows that they replaced, which it reads only as far as it must. */
+    private static final class Decoder {
+        /** A write to a disk table carries its own old row. */
+        private static final ByteSource NO_OLD_ROWS = new ByteSource(new byte[0]);
+
+        private final Supplier<OldRows> source;
+        private @Nullable OldRows oldRows;
+        private int image;
+        private int imagesRead;
+
+        Decoder(Supplier<OldRows> source) {
+            this.source = source;
+        }
+
+        /** Follows every write, decoded or not. */
+        void pass(Writes write) {
+            image += write.onDisk() ? 0 : 1;
+        }
+
+        Reply.Change decode(MemoryEntry record, Writes write) {
+            byte[] oldValue = write.oldValue(write.onDisk() ? NO_OLD_ROWS : seekOldRow());
+            byte[] value = write.value();
+            return new Reply.Change(
+                    record.position(), write.key(), oldValue, value, value == null ? record.deleteCause() : null);
+        }
+
+        private ByteSource seekOldRow() {
+            OldRows rows = oldRows == null ? source.get() : oldRows;
+            oldRows = rows;
+            while (imagesRead < image) {
+                rows.skip(imagesRead++);
+            }
+            return rows.shareOf(imagesRead++);
         }
     }
 }

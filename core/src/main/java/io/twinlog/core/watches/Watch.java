@@ -15,26 +15,27 @@ final class Watch {
     final long sequence;
     final Table table;
     final byte[] prefix;
-    private final long epoch;
 
-    private long sentThrough;
-    /** Every change up to this position has been taken. */
+    /** Its client has been told that no change up to this position is still to come. */
+    long sentThrough;
+    /** It needs no change up to this position. Its cursor, if it has one, may be further on. */
     long position;
-    /** The next record of the history, while the watch is catching up. */
-    long nextRecord;
+
+    /** Null while it waits to catch up. */
+    @Nullable
+    Cursor cursor;
 
     /** What its client was last told to name the columns by. */
     @Nullable
     Table told;
 
-    Watch(ClientConnection connection, long sequence, Table table, byte[] prefix, Version after) {
+    Watch(ClientConnection connection, long sequence, Table table, byte[] prefix, long after) {
         this.connection = connection;
         this.sequence = sequence;
         this.table = table;
         this.prefix = prefix;
-        this.epoch = after.epoch();
-        this.position = after.position();
-        this.sentThrough = position;
+        this.position = after;
+        this.sentThrough = after;
     }
 
     /** What it takes to keep it, with its entry among those of its prefix. */
@@ -42,24 +43,16 @@ final class Watch {
         return HEAP_BYTES + prefix.length;
     }
 
-    /** Sends the changes of the next entry that has any. A watch that resumed inside it has some of them already. */
-    void send(List<Reply.Change> changes, long through) {
-        List<Reply.Change> fresh = changes.getFirst().position() > position
-                ? changes
-                : changes.stream()
-                        .filter(change -> change.position() > position)
-                        .toList();
+    void noteSent(long through) {
         position = through;
         sentThrough = through;
-        connection.send(new Reply.Changes(sequence, table.id(), fresh, new Version(epoch, through)));
     }
 
-    /** Notes that there are no more changes up to here, and says so if the client is listening. */
-    void advance(long through) {
-        position = through;
-        if (through > sentThrough && !connection.congested()) {
-            sentThrough = through;
-            connection.send(new Reply.Changes(sequence, table.id(), List.of(), new Version(epoch, through)));
+    /** Says that there are no more changes up to here, if the client is listening. */
+    void reportProgress(Version through) {
+        if (through.position() > sentThrough && !connection.congested()) {
+            noteSent(through.position());
+            connection.send(new Reply.Changes(sequence, table.id(), List.of(), through));
         }
     }
 }

@@ -2,35 +2,31 @@ package io.twinlog.core.watches;
 
 import io.twinlog.core.callers.ClientConnection;
 import io.twinlog.core.cluster.Logs;
-import io.twinlog.core.state.MemoryEntry;
+import io.twinlog.core.port.Clock;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.OldRows;
 import io.twinlog.core.state.PastTables;
-import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
-import io.twinlog.protocol.KeptResults;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
-import io.twinlog.protocol.Redaction;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableIdentity;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.WatchTarget;
-import java.util.HashMap;
+import io.twinlog.protocol.wire.Wire;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Every watch on this node. A live watch is fed as entries are applied. One that starts in the past, or whose client
@@ -38,38 +34,45 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Watches implements AutoCloseable {
     private static final long PROGRESS_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long CONGESTED_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-    private static final int CATCH_UP_BYTES_PER_PASS = 512 << 10;
+
+    /** After batches have gone to many watches, the next gather for so long for each of them. That bounds the replies in a second. */
+    private static final long GATHER_NANOS_PER_WATCH = TimeUnit.MICROSECONDS.toNanos(200);
+
+    private static final long LONGEST_GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
     /** The most watches fit while their prefixes average 128 bytes. */
     private static final long MOST_HEAP_BYTES = 20 << 20;
 
-    private static final int MOST_SHOWN_TABLES = 32;
-
-    private record Shown(Table latest, Table table) {}
-
-    private final Map<Table, Shown> shownTables = new HashMap<>();
     private final Freshness freshness;
     private final History history;
     private final Supplier<MemoryState> memory;
-    private final Audience live = new Audience();
-    private final SequencedSet<Watch> behind = new LinkedHashSet<>();
+    private final Clock clock;
+    private final Delivery delivery;
+    private final Cursor live;
+    private final CatchUp catchUp;
     private final Map<ClientConnection, Map<Long, Watch>> byConnection = new LinkedHashMap<>();
 
     private Version applied = Version.ZERO;
+    private int count;
     private long heapBytes;
     private long nextProgressNanos;
-    private long nextCatchUpNanos;
+    private long nextFlushNanos = Long.MIN_VALUE;
 
     /** @param whenCurrent runs an action once this node has applied all that was acknowledged until now, or never */
-    public Watches(Logs logs, long historyBytes, Consumer<Runnable> whenCurrent, Supplier<MemoryState> memory) {
+    public Watches(
+            Logs logs, Clock clock, long historyBytes, Consumer<Runnable> whenCurrent, Supplier<MemoryState> memory) {
         this.memory = memory;
         this.freshness = new Freshness(whenCurrent);
         this.history = new History(logs, historyBytes);
+        this.clock = clock;
+        Output output = new Output();
+        live = new Cursor(output, 2);
+        catchUp = new CatchUp(history, this::past, output, this::onCaughtUp);
+        delivery = new Delivery(memory, this::onCongested);
     }
 
     public int count() {
-        return live.all().size() + behind.size();
+        return count;
     }
 
     public long historyBytes() {
@@ -97,10 +100,11 @@ public final class Watches implements AutoCloseable {
         Map<Long, Watch> siblings = byConnection.computeIfAbsent(connection, _ -> new LinkedHashMap<>());
         Failure.checkLimit(siblings.size() + 1L, Limits.WATCHES_PER_CONNECTION, "watches on a connection");
         cancel(connection, sequence);
-        Watch watch = new Watch(connection, sequence, table, prefix, after);
+        Watch watch = new Watch(connection, sequence, table, prefix, after.position());
         if (heapBytes + watch.heapBytes() > MOST_HEAP_BYTES) {
             throw ErrorCode.OVERLOADED.failure("the prefixes of this node's watches are too long for it to take more");
         }
+        count++;
         heapBytes += watch.heapBytes();
         siblings.put(sequence, watch);
         connection.send(new Reply.Done(
@@ -114,8 +118,7 @@ public final class Watches implements AutoCloseable {
             connection.send(new Reply.Changes(sequence, table.id(), List.of(), applied));
             live.add(watch);
         } else {
-            watch.nextRecord = history.firstAfter(after.position());
-            behind.add(watch);
+            catchUp.add(watch);
         }
     }
 
@@ -142,8 +145,12 @@ public final class Watches implements AutoCloseable {
         Watch watch = siblings == null ? null : siblings.remove(sequence);
         if (watch != null) {
             heapBytes -= watch.heapBytes();
-            live.remove(watch);
-            behind.remove(watch);
+            count--;
+            if (watch.cursor != null) {
+                watch.cursor.remove(watch);
+            } else {
+                catchUp.remove(watch);
+            }
         }
     }
 
@@ -166,76 +173,23 @@ public final class Watches implements AutoCloseable {
         if (lastPosition == applied.position()) {
             return;
         }
-        long before = applied.position();
         applied = new Version(applied.epoch(), lastPosition);
         history.add(logIndex, lastPosition, oldRows);
-        if (live.all().isEmpty()) {
-            return;
-        }
-        for (Audience.News news : live.read(entry, oldRows)) {
-            Watch watch = news.watch();
-            if (watch.connection.congested()) {
-                live.remove(watch);
-                watch.position = before;
-                watch.nextRecord = history.next() - 1;
-                behind.add(watch);
-            } else {
-                deliver(news, lastPosition);
-            }
+        catchUp.onApplied(entry, oldRows);
+        if (!live.isEmpty()) {
+            live.read(entry, () -> oldRows, lastPosition);
         }
     }
 
-    private void deliver(Audience.News news, long through) {
-        Watch watch = news.watch();
-        if (news.tableDropped()) {
-            end(watch, Reply.WatchEnd.TABLE_DROPPED);
-            return;
-        }
-        long position = news.changes().getLast().position();
-        Table latest = schema().withId(watch.table.id());
-        latest = latest != null
-                ? latest
-                : Objects.requireNonNullElse(past().droppedAfter(position, watch.table.name()), watch.table);
-        Table shown = shown(Objects.requireNonNullElse(past().at(position, latest.id()), latest), latest);
-        if (!shown.equals(watch.told)) {
-            watch.told = shown;
-            watch.connection.send(new Reply.WatchedTable(watch.sequence, shown));
-        }
-        watch.send(redacted(news.changes(), latest), through);
+    private void onCongested(Watch watch) {
+        Objects.requireNonNull(watch.cursor).remove(watch);
+        catchUp.add(watch);
     }
 
-    /** The table with the names of the changes' time, and without the columns that are blank in them. Its watches share it. */
-    private Table shown(Table then, Table latest) {
-        Shown known = shownTables.get(then);
-        if (known == null || !known.latest.equals(latest)) {
-            Schema alone = Schema.ofOnly(List.of(KeptResults.lessDropped(then, latest)));
-            known = new Shown(latest, alone.withoutRowData().tables().getFirst());
-            if (shownTables.size() == MOST_SHOWN_TABLES) {
-                shownTables.clear();
-            }
-            shownTables.put(then, known);
-        }
-        return known.table;
-    }
-
-    /** A watch has no use for kept results, so it gets none. */
-    private List<Reply.Change> redacted(List<Reply.Change> changes, Table table) {
-        Schema schema = schema();
-        if (!Redaction.isNeededFor(table)) {
-            return changes;
-        }
-        return changes.stream()
-                .map(change -> new Reply.Change(
-                        change.position(),
-                        change.key(),
-                        redacted(change.oldValue(), table, schema),
-                        redacted(change.newValue(), table, schema),
-                        change.cause()))
-                .toList();
-    }
-
-    private static byte @Nullable [] redacted(byte @Nullable [] value, Table table, Schema schema) {
-        return value == null ? null : Redaction.apply(table, value, schema, _ -> false);
+    private void onCaughtUp(Watch watch) {
+        watch.position = applied.position();
+        watch.reportProgress(applied);
+        live.add(watch);
     }
 
     /** Returns the nanoseconds until it has more to do. */
@@ -250,54 +204,45 @@ public final class Watches implements AutoCloseable {
         }
         if (nowNanos >= nextProgressNanos) {
             nextProgressNanos = nowNanos + PROGRESS_PERIOD_NANOS;
-            live.all().forEach(watch -> watch.advance(applied.position()));
+            live.flush();
+            byConnection.forEach((connection, watches) -> reportProgress(connection, watches.values()));
         }
-        if (!behind.isEmpty() && nowNanos >= nextCatchUpNanos) {
-            long bytes = 0;
-            for (int turns = behind.size(); turns > 0 && bytes < CATCH_UP_BYTES_PER_PASS; turns--) {
-                bytes += catchUp(behind.removeFirst());
-            }
-            nextCatchUpNanos = bytes > 0 ? nowNanos : nowNanos + CONGESTED_RETRY_NANOS;
-        }
-        return (behind.isEmpty() ? nextProgressNanos : nextCatchUpNanos) - nowNanos;
+        catchUp.poll(nowNanos);
+        return nextProgressNanos - nowNanos;
     }
 
-    /** Returns the bytes of log that it read. */
-    private long catchUp(Watch watch) {
-        Audience alone = new Audience();
-        alone.add(watch);
-        long bytes = 0;
-        while (watch.position < applied.position()) {
-            if (bytes >= CATCH_UP_BYTES_PER_PASS || watch.connection.congested()) {
-                behind.add(watch);
-                return bytes;
-            }
-            long number = watch.nextRecord++;
-            History.Applied record = history.get(number);
-            if (record == null
-                    || !past().reaches(watch.position, watch.table.name())
-                    || new MemoryEntry(record.entry()).position() > watch.position) {
-                end(watch, Reply.WatchEnd.GAP);
-                return bytes;
-            }
-            bytes += record.entry().length + 64L;
-            if (alone.mayHaveNews(record.entry())) {
-                OldRows oldRows = history.oldRows(number);
-                bytes += oldRows.shares().stream()
-                        .mapToLong(ByteSource::remaining)
-                        .sum();
-                for (Audience.News news : alone.read(record.entry(), oldRows)) {
-                    deliver(news, record.lastPosition());
-                    if (news.tableDropped()) {
-                        return bytes;
-                    }
-                }
-            }
-            watch.position = record.lastPosition();
+    /** Sends the batches that several watches share, if they are due. Returns the nanoseconds until it has more to do. */
+    public long endPass() {
+        if (count == 0) {
+            return Long.MAX_VALUE;
         }
-        watch.advance(applied.position());
-        live.add(watch);
-        return bytes;
+        long now = clock.nowNanos();
+        if (live.holdsChanges() && now >= nextFlushNanos) {
+            nextFlushNanos = now + Math.min(live.flush() * GATHER_NANOS_PER_WATCH, LONGEST_GATHER_NANOS);
+        }
+        return Math.min(catchUp.waitNanos(now), live.holdsChanges() ? nextFlushNanos - now : Long.MAX_VALUE);
+    }
+
+    /** The live cursor must hold no changes. */
+    private void reportProgress(ClientConnection connection, Collection<Watch> watches) {
+        if (connection.congested()) {
+            return;
+        }
+        List<Long> lagging = new ArrayList<>();
+        boolean moved = false;
+        for (Watch watch : watches) {
+            if (!live.equals(watch.cursor)) {
+                lagging.add(watch.sequence);
+            } else if (connection.protocolVersion() < Wire.RELEASE_0_6_VERSION) {
+                watch.reportProgress(applied);
+            } else {
+                moved |= watch.sentThrough < applied.position();
+                watch.noteSent(applied.position());
+            }
+        }
+        if (moved) {
+            connection.send(new Reply.WatchProgress(applied, lagging));
+        }
     }
 
     private void endAll(Reply.WatchEnd why) {
@@ -315,5 +260,17 @@ public final class Watches implements AutoCloseable {
     @Override
     public void close() {
         history.close();
+    }
+
+    private final class Output implements Cursor.Output {
+        @Override
+        public void send(List<Watch> watches, List<Reply.Change> changes, long through) {
+            delivery.send(watches, changes, new Version(applied.epoch(), through));
+        }
+
+        @Override
+        public void end(Watch watch, Reply.WatchEnd why) {
+            Watches.this.end(watch, why);
+        }
     }
 }

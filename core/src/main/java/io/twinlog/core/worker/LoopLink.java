@@ -15,6 +15,7 @@ final class LoopLink implements ClientConnection {
     private static final int MOST_IN_TRANSIT = 1024;
 
     private static final int MESSAGE_BYTES = 128;
+    private static final long SEQUENCE_BYTES = 24;
 
     private final Session session;
     private final Worker worker;
@@ -24,6 +25,9 @@ final class LoopLink implements ClientConnection {
 
     /** The resent calls that the loop is looking up. Only the worker uses it. */
     private int lookUps;
+
+    /** Only the loop uses it. */
+    private int protocolVersion;
 
     LoopLink(Session session, Access access) {
         this.session = session;
@@ -92,6 +96,9 @@ final class LoopLink implements ClientConnection {
 
     @Override
     public void send(Reply reply) {
+        if (reply instanceof Reply.Welcome welcome) {
+            protocolVersion = welcome.version();
+        }
         long bytes = weigh(reply);
         Schema schema = place.schema();
         session.answers.add(bytes);
@@ -108,11 +115,12 @@ final class LoopLink implements ClientConnection {
         } else if (reply instanceof Reply.WatchedTable watched) {
             bytes += watched.table().encodedBytes();
         } else if (reply instanceof Reply.Changes changes) {
-            for (Reply.Change change : changes.changes()) {
-                bytes += MESSAGE_BYTES + change.key().length;
-                bytes += change.oldValue() == null ? 0 : change.oldValue().length;
-                bytes += change.newValue() == null ? 0 : change.newValue().length;
-            }
+            return Reply.Changes.heapBytes(changes.changes());
+        } else if (reply instanceof Reply.SharedChanges shared) {
+            bytes += shared.changes().length
+                    + SEQUENCE_BYTES * shared.sequences().size();
+        } else if (reply instanceof Reply.WatchProgress progress) {
+            bytes += SEQUENCE_BYTES * progress.lagging().size();
         }
         return bytes;
     }
@@ -139,6 +147,11 @@ final class LoopLink implements ClientConnection {
         Pool pool = place.budget.answers();
         return !congested()
                 || (session.answers.heldBytes() < pool.grainBytes() && pool.freeBytes() > -pool.capacityBytes());
+    }
+
+    @Override
+    public int protocolVersion() {
+        return protocolVersion;
     }
 
     @Override

@@ -225,6 +225,7 @@ public final class Session {
     void deliver(Reply reply, Schema schema) {
         if (reply instanceof Reply.Done
                 || reply instanceof Reply.Changes
+                || reply instanceof Reply.SharedChanges
                 || reply instanceof Reply.WatchEnded
                 || reply instanceof Reply.Attached) {
             outbox.sendIfNewer(schema);

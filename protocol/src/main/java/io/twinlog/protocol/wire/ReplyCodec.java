@@ -11,6 +11,7 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.SchemaEdit;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 
@@ -32,6 +33,8 @@ public final class ReplyCodec {
     private static final int UNPREPARED = 14;
     private static final int WATCHED_TABLE = 15;
     private static final int ANSWER_TABLES = 16;
+    private static final int SHARED_CHANGES = 17;
+    private static final int WATCH_PROGRESS = 18;
     private static final ErrorCode[] CODES = ErrorCode.values();
     private static final DeleteCause[] CAUSES = DeleteCause.values();
 
@@ -45,6 +48,12 @@ public final class ReplyCodec {
             out.writeByte(failed.code().ordinal()).writeString(failed.message());
         } else if (reply instanceof Reply.Changes changes) {
             writeChanges(changes, out);
+        } else if (reply instanceof Reply.SharedChanges shared) {
+            writeSequences(shared.sequences(), out.writeByte(SHARED_CHANGES));
+            shared.through().write(out.writeVarLong(shared.tableId()).writeBytes(shared.changes()));
+        } else if (reply instanceof Reply.WatchProgress progress) {
+            progress.through().write(out.writeByte(WATCH_PROGRESS));
+            writeSequences(progress.lagging(), out);
         } else if (reply instanceof Reply.Pong pong) {
             out.writeByte(PONG).writeVarLong(pong.epoch()).writeVarLong(pong.diskPosition());
         } else if (reply instanceof Reply.Clock clock) {
@@ -91,6 +100,10 @@ public final class ReplyCodec {
             case FAILED -> new Reply.Failed(in.readVarLong(), in.readVarLong(), in.readEnum(CODES), in.readString());
             case CHANGES -> readChanges(in, false);
             case CHANGES_WITH_CAUSES -> readChanges(in, true);
+            case SHARED_CHANGES ->
+                new Reply.SharedChanges(
+                        in.readList(ByteSource::readVarLong), in.readVarInt(), in.readBytes(), Version.read(in));
+            case WATCH_PROGRESS -> new Reply.WatchProgress(Version.read(in), in.readList(ByteSource::readVarLong));
             case PONG -> new Reply.Pong(in.readVarLong(), in.readVarLong());
             case CLOCK -> new Reply.Clock(in.readVarLong());
             case WELCOME ->
@@ -115,6 +128,21 @@ public final class ReplyCodec {
         } catch (Failure failure) {
             throw new MalformedException("a schema contradicts itself: " + failure.getMessage());
         }
+    }
+
+    /** For {@link Reply.SharedChanges}. */
+    public static byte[] encodeChanges(List<Reply.Change> changes) {
+        return new ByteSink()
+                .writeList(changes, (change, to) -> writeChange(change, true, to))
+                .toByteArray();
+    }
+
+    public static List<Reply.Change> decodeChanges(byte[] encoded) {
+        return new ByteSource(encoded).readList(from -> readChange(from, true));
+    }
+
+    private static void writeSequences(List<Long> sequences, ByteSink out) {
+        out.writeList(sequences, (sequence, to) -> to.writeVarLong(sequence));
     }
 
     private static void writeChanges(Reply.Changes batch, ByteSink out) {

@@ -52,6 +52,14 @@ class CodecTest {
         assertThat(bytes.remaining()).isZero();
     }
 
+    @Property(tries = 300, seed = "5")
+    void sharedChangesSurviveTheirEncoding(@ForAll long seed) {
+        List<Reply.Change> sent = new RandomMessages(seed).changes(true).changes();
+        assertThat(ReplyCodec.decodeChanges(ReplyCodec.encodeChanges(sent)))
+                .usingRecursiveComparison()
+                .isEqualTo(sent);
+    }
+
     @Test
     void aLongBatchIsSplitIntoFramesThatTheDecoderTakes() {
         FrameWriter writer = new FrameWriter();

@@ -101,6 +101,8 @@ final class RandomMessages {
                 one(new Reply[] {
                     new Reply.Pong(number(), number()),
                     new Reply.Clock(number()),
+                    new Reply.WatchProgress(version(), some(this::number)),
+                    new Reply.SharedChanges(some(this::number), count(), bytes(), version()),
                     new Reply.Unprepared(count()),
                     new Reply.AnswerTables(number(), Schema.ofOnly(some(this::table))),
                     new Reply.WatchedTable(number(), table())
@@ -110,7 +112,7 @@ final class RandomMessages {
         };
     }
 
-    private Reply.Changes changes(boolean withCauses) {
+    Reply.Changes changes(boolean withCauses) {
         return new Reply.Changes(number(), count(), some(() -> change(withCauses)), version());
     }
 
