@@ -60,7 +60,6 @@ public final class SchemaChanges {
             Schema schema = workspace.schema();
             Table existing = schema.find(definition.name()).orElse(null);
             if (existing == null) {
-                Failure.checkLimit(schema.tables().size() + 1L, Limits.TABLES, "tables");
                 replace(workspace, null, new Table(schema.nextId(), definition, List.of()));
             } else if (!existing.isOrWas(definition)) {
                 throw ErrorCode.ALREADY_DEFINED.failure(
@@ -174,9 +173,22 @@ public final class SchemaChanges {
             boolean creates = table != null && table.id() == schema.nextId();
             edit = edit.with(schema.identities().ofEditCreating(creates ? edit.tables() : List.of()));
         }
-        Failure.checkLimit(
-                edit.applyTo(schema).definitionBytes(), Limits.SCHEMA_BYTES, "bytes in all table definitions together");
+        checkRoom(schema, edit.applyTo(schema));
         locking.changeSchema(new SchemaChange.Edit(edit, dropped == null ? "" : dropped.name()));
+    }
+
+    /** No node takes tokens without the table of holders, so that one is made even in a full schema. */
+    private static void checkRoom(Schema before, Schema after) {
+        String holders = CredentialHolders.TABLE.name();
+        if (before.find(holders).isEmpty() && after.find(holders).isPresent()) {
+            return;
+        }
+        if (after.tables().size() > before.tables().size()) {
+            Failure.checkLimit(after.tables().size(), Limits.TABLES, "tables");
+        }
+        if (after.definitionBytes() > before.definitionBytes()) {
+            Failure.checkLimit(after.definitionBytes(), Limits.SCHEMA_BYTES, "bytes in all table definitions together");
+        }
     }
 
     private static <T> List<T> replaced(List<T> items, @Nullable T old, @Nullable T item) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
+import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.disk.RestoreMark;
@@ -17,6 +18,7 @@ import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.state.DiskKeys;
 import io.twinlog.core.transactions.CredentialHolders;
+import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.admin.NodeStatus;
@@ -284,6 +286,27 @@ class RevokedTokensTest {
         assertThat(cluster.world().runUntil(() -> !takes(replica, "good"), 12 * SECOND))
                 .isFalse();
         assertThat(holders()).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 255})
+    void aNodeIsRecordedThoughTheSchemaIsFull(int mostColumns) {
+        cluster.close();
+        cluster = SimulatedCluster.start(1, 1);
+        db = cluster.connect();
+        for (int made = 0, columns = mostColumns; columns >= 0; made++) {
+            TableBuilder table = TableBuilder.diskTable("t" + made).key("id", ColumnType.STRING);
+            for (int column = 0; column < columns; column++) {
+                table.column("c".repeat(columns > 1 ? 120 : 1) + column, ColumnType.STRING);
+            }
+            if (cluster.await(db.tables().createAsync(table.build()).handle((_, error) -> error != null))) {
+                columns = columns == 0 ? -1 : columns / 2;
+            }
+        }
+        SimulatedNode node = cluster.awaitLeader();
+        followCredentials(node);
+        cluster.runFor(5 * SECOND);
+        assertThat(saysReady(node)).isTrue();
     }
 
     @Test
