@@ -14,7 +14,7 @@ The rule now is that nothing in doubt is dropped or served.
 
 `Vote` counts seats that agree and have one origin as one witness. A side wins with two witnesses or more, if they are a majority of all witnesses, and each absent seat is taken for one.
 
-A disk's origin is a seat's name, stored in the table store, so a checkpoint carries it with no new message (`Provenance`). A clean `verify` makes each disk its own origin. These options were weighed on paper:
+A disk's origin is [the id of its table store](bugs/copies-from-before-level-5.md), until a clean `verify` stores its seat's name there. A checkpoint carries both with no new message (`Provenance`). These options were weighed on paper:
 
 | option | why it lost |
 | --- | --- |
@@ -45,5 +45,5 @@ Rebuilding in turn [lost earlier](bugs/two-verdicts-end-the-cluster.md), because
 ## Limits
 
 - A tie stops a table that two of three seats may hold correctly. That happens if one of two independent disks goes wrong before any clean `verify` has followed a copy of the other.
-- A copy that was made below feature level 5 has no label, and counts as its own witness.
-- A lock manager that withholds a table gives up its lead only by being rebuilt. If no disk can be spared, the table takes no writes until that node is restarted.
+- A client is not told that it has read a wrong row, so a mirror that listed one keeps it.
+- If no seat is right in every table, the tables that the lock manager withholds take no writes.
