@@ -56,6 +56,7 @@ final class ScriptedCluster implements Driver {
     final Set<String> frozen = new HashSet<>();
     final Set<String> ofAnotherCluster = new HashSet<>();
     final List<FakeLink> links = new ArrayList<>();
+    final List<String> dialled = new ArrayList<>();
     final Queue<Received> calls = new ArrayDeque<>();
     final List<Request> otherRequests = new ArrayList<>();
     /** While set, listeners' tasks collect here, as if the listener were blocked. */
@@ -73,6 +74,10 @@ final class ScriptedCluster implements Driver {
     long replyNanos = MS / 10;
     /** While set, links say that they have no room. */
     boolean congested;
+    /** While set, links say that their handshakes may be waiting. */
+    boolean handshaking;
+
+    int pings;
 
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
@@ -191,6 +196,7 @@ final class ScriptedCluster implements Driver {
                                 ? new Reply.Attached(attach.attempt(), registration, new Version(epoch, 5), 40)
                                 : new Reply.Detached(epoch, leader, "an election is going on"));
             } else if (request instanceof Request.Ping) {
+                pings++;
                 reply(new Reply.Pong(epoch, 40));
                 tellTime();
             } else if (request instanceof Request.SentAt sent) {
@@ -206,6 +212,11 @@ final class ScriptedCluster implements Driver {
         @Override
         public boolean hasRoom() {
             return !congested;
+        }
+
+        @Override
+        public boolean mayBeQueued() {
+            return handshaking;
         }
 
         private void tellTime() {
@@ -239,6 +250,7 @@ final class ScriptedCluster implements Driver {
     public Link connect(String address, Link.Listener listener) {
         FakeLink link = new FakeLink(address, listener);
         links.add(link);
+        dialled.add(address);
         if (dead.contains(address)) {
             link.breakOff("Connection refused");
         }

@@ -53,6 +53,9 @@ public sealed interface Reply {
      */
     record Clock(long nodeMicros) implements Reply {}
 
+    /** From version 5, after a {@link Clock} if it has changed: about how many clients the node has. It begins at zero. */
+    record ClientCount(int clients) implements Reply {}
+
     /**
      * Whole transactions, in commit order.
      *

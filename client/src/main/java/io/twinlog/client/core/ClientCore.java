@@ -55,7 +55,8 @@ public final class ClientCore {
         catalog = settings.holdings().catalog();
         timing = new Timing(driver);
         nodes = new Nodes(driver, timing, settings, new Replies());
-        locator = new Locator(nodes, driver.randomLong() | 1);
+        locator = new Locator(
+                nodes, timing, driver.allowsStandby() ? new Standby(nodes, timing) : null, driver.randomLong() | 1);
         session = new Session(timing, locator, catalog, this::nextSequence, this::onRefused);
         localCalls = new LocalCalls(timing, nodes, locator, catalog, this::nextSequence, session, this::onRefused);
         watches = new Watches(
@@ -204,8 +205,9 @@ public final class ClientCore {
         session.tick(now);
         transactions.tick(now);
         idle = !(busy || session.waiting() || localCalls.waiting() || locator.searching());
-        long period =
-                locator.searchingEagerly(now) ? Timing.TICK_SEARCHING : idle ? Timing.TICK_IDLE : Timing.TICK_BUSY;
+        long period = locator.searchingEagerly(now)
+                ? Timing.TICK_SEARCHING + timing.crowdDelay() / 16
+                : idle ? Timing.TICK_IDLE : Timing.TICK_BUSY;
         ticker.ringBy(now + period);
     }
 
@@ -213,18 +215,21 @@ public final class ClientCore {
     private boolean tend(Connection connection, long now) {
         boolean isManager = connection == locator.manager();
         boolean unused = !isManager && connection.localCalls == 0 && connection.watches == 0;
-        if (connection.silence(now) >= Timing.GIVE_UP) {
+        boolean longUnused = unused && now - connection.lastUsed >= Timing.CLOSE_UNUSED;
+        if (connection.isHopeless(now)) {
             disconnect(connection, connection.welcomed() ? "it did not answer" : Connection.NO_WELCOME, null);
         } else if (connection.welcomed() && !connection.founded() && connection.localCalls == 0) {
             disconnect(connection, connection.node.problem, null);
-        } else if (unused && now - connection.lastUsed >= Timing.CLOSE_UNUSED) {
+        } else if (longUnused && !locator.isStandby(connection)) {
             disconnect(connection, null, null);
         } else {
             if (connection.suspect(now)) {
                 localCalls.onSuspect(connection);
                 watches.onTrouble(connection, false);
             }
-            connection.pingIfDue(now, connection.localCalls > 0 || (isManager && session.waiting()));
+            if (!longUnused || now - connection.lastHeard() >= Timing.PING_STANDBY) {
+                connection.pingIfDue(now, connection.localCalls > 0 || (isManager && session.waiting()));
+            }
             return !unused && connection.pingUnanswered();
         }
         return false;

@@ -40,6 +40,8 @@ final class Connection implements Link.Listener {
     int localCalls;
     int watches;
     long lastUsed;
+    /** About how many clients the node has. */
+    int clientCount;
 
     private final Timing timing;
     private final Listener listener;
@@ -179,7 +181,9 @@ final class Connection implements Link.Listener {
 
     /** Even a busy connection pings now and then, because the answer brings the disk log's position. */
     void pingIfDue(long now, boolean waiting) {
-        long quiet = waiting ? Timing.PING_WHEN_WAITING : watches > 0 ? Timing.PING_WHEN_WATCHING : Timing.PING_ALWAYS;
+        long quiet = waiting
+                ? Timing.PING_WHEN_WAITING + timing.crowdDelay() / 4
+                : watches > 0 ? Timing.PING_WHEN_WATCHING : Timing.PING_ALWAYS;
         boolean due = now - lastHeard >= quiet || now - lastPinged >= Timing.PING_ALWAYS;
         if (!pingUnanswered && (due || (wantsClock && clock.isKnown()))) {
             wantsClock = false;
@@ -203,6 +207,11 @@ final class Connection implements Link.Listener {
         return pingUnanswered ? now - lastPinged - (leastRoundTrip == Timing.NEVER ? 0 : leastRoundTrip) : 0;
     }
 
+    /** Whether a new connection would do better. */
+    boolean isHopeless(long now) {
+        return silence(now) >= (!welcomed && link.mayBeQueued() ? Timing.GIVE_UP_HANDSHAKE : Timing.GIVE_UP);
+    }
+
     boolean isWell(long now) {
         return founded && !suspect(now);
     }
@@ -224,6 +233,8 @@ final class Connection implements Link.Listener {
         }
         if (reply instanceof Reply.Clock reading) {
             clock.onReading(reading.nodeMicros(), timing.now());
+        } else if (reply instanceof Reply.ClientCount count) {
+            clientCount = count.clients();
         } else if (reply instanceof Reply.Unprepared refused) {
             prepared.replaceAll(
                     (statement, program) -> program.preparedId() == refused.id() ? statement.inline() : program);

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Locator {
     private final Nodes nodes;
+    private final Timing timing;
+    private final @Nullable Standby standby;
     private final long clientId;
     private @Nullable Connection manager;
     private long attempts;
@@ -30,7 +32,9 @@ final class Locator {
     private long tryDirectAt;
     private String lastReason = "no node has answered";
 
-    Locator(Nodes nodes, long clientId) {
+    Locator(Nodes nodes, Timing timing, @Nullable Standby standby, long clientId) {
+        this.timing = timing;
+        this.standby = standby;
         this.nodes = nodes;
         this.clientId = clientId;
     }
@@ -38,6 +42,10 @@ final class Locator {
     @Nullable
     Connection manager() {
         return manager;
+    }
+
+    boolean isStandby(Connection connection) {
+        return standby != null && standby.keeps(connection.node);
     }
 
     boolean searchingEagerly(long now) {
@@ -57,26 +65,40 @@ final class Locator {
     }
 
     void tick(long now) {
+        if (manager != null) {
+            timing.onClientCount(manager.clientCount);
+        }
         if (isSettled(now)) {
             searchingSince = Timing.NEVER;
             if (isOnDetour() && now >= tryDirectAt) {
                 tryDirect(now);
+            }
+            if (standby != null && manager != null) {
+                standby.tick(manager, now);
             }
             return;
         }
         if (searchingSince == Timing.NEVER) {
             searchingSince = now;
             widenAt = now;
-            detourAt = now + Timing.DETOUR;
+            postponeDetour(now);
+            if (standby != null && standby.node() != null) {
+                nextNode = Math.max(0, nodes.all().indexOf(standby.node()));
+            }
         }
         followHint(now);
         if (now >= widenAt) {
             widen(now);
         }
         if (now >= detourAt && isNamedOutOfReach(now)) {
-            detourAt = now + Timing.DETOUR;
+            postponeDetour(now);
             nodes.openDetour(now);
         }
+    }
+
+    /** A lock manager that is taking in a crowd is slow to answer, and not out of reach. */
+    private void postponeDetour(long now) {
+        detourAt = now + Timing.DETOUR + timing.jitter(3 * timing.crowdDelay());
     }
 
     private boolean isSettled(long now) {
@@ -111,7 +133,9 @@ final class Locator {
 
     /** Asks one more node. */
     private void widen(long now) {
-        widenAt = now + (searchingEagerly(now) ? Timing.WIDEN_SEARCH : Timing.RECONNECT);
+        widenAt = now
+                + (searchingEagerly(now) ? Timing.WIDEN_SEARCH : Timing.RECONNECT)
+                + timing.jitter(2 * timing.crowdDelay());
         List<Node> all = nodes.all();
         for (int tried = 0; tried < all.size(); tried++) {
             nextNode %= all.size();
@@ -194,8 +218,14 @@ final class Locator {
             lastReason = "the connection to the last one ended";
             hint = connection.node.address;
             tick(now);
-        } else if (searchingEagerly(now)) {
+        } else if (searchingEagerly(now) && (timing.crowdDelay() == 0 || !isAwaitingWord(now))) {
             widen(now);
         }
+    }
+
+    /** Whether this search has asked a node that is answering, and so will name the next leader. */
+    private boolean isAwaitingWord(long now) {
+        return nodes.connections().stream()
+                .anyMatch(asked -> asked.attachSentAt >= searchingSince && asked.isWell(now));
     }
 }

@@ -19,6 +19,11 @@ final class Node {
     /** It is set together with the problem, if the node turned this client away. */
     Reply.@Nullable Rejected rejection;
 
+    /** What it called itself in its last welcome, or empty. */
+    String name = "";
+    /** When its present problem began. */
+    long failingSince;
+
     long reconnectAt;
     long avoidForReadsUntil;
 

@@ -189,6 +189,7 @@ final class Nodes {
         if (founded && welcome.clusterId() == abandonedId && timing.now() - abandonedAt < Timing.SUPPLANTED) {
             return new Reply.Rejected(ErrorCode.UNAVAILABLE, "most of its seats belong to another cluster");
         }
+        connection.node.name = welcome.node();
         connection.node.rejection = null;
         connection.node.problem = founded ? null : "it has not yet founded or joined a cluster";
         if (founded) {
@@ -212,16 +213,24 @@ final class Nodes {
         if (node.isDetour) {
             detours.remove(node);
         } else if (problem != null) {
+            long now = timing.now();
+            node.failingSince = node.problem == null ? now : node.failingSince;
             node.problem = problem;
             node.rejection = rejection;
-            long now = timing.now();
             // A connection that had worked is tried again at once: perhaps only it broke, and not the node.
-            node.reconnectAt = connection.founded() && rejection == null ? now : now + Timing.RECONNECT;
+            node.reconnectAt = connection.founded() && rejection == null ? now : now + pause(node, now);
             node.avoidForReadsUntil = now + Timing.AVOID_READER;
             if (!node.given && !seats.contains(node.address)) {
                 byAddress.remove(node.address);
             }
         }
+    }
+
+    /** It grows slowly, so that it adds little to an outage. But a node that is full pays a handshake for each refusal. */
+    private long pause(Node failing, long now) {
+        boolean full = failing.rejection != null && failing.rejection.code() == ErrorCode.OVERLOADED;
+        long grown = Timing.RECONNECT + (now - failing.failingSince) / (full ? 1 : 32);
+        return timing.jitter(Math.min(grown, Timing.LONGEST_RECONNECT) + timing.crowdDelay());
     }
 
     /** Nobody asks a node again while another serves, so its refusal may be of an old token, or from before it knew this one. */

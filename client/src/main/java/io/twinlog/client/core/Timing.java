@@ -23,7 +23,11 @@ public final class Timing {
     /** TCP backs off for a long time after a cut, so a new connection recovers sooner than an old one. */
     static final long GIVE_UP = 3000 * MS;
 
+    /** A node closes a connection that has not got as far as its hello by then. */
+    static final long GIVE_UP_HANDSHAKE = 10_000 * MS;
+
     static final long RECONNECT = 100 * MS;
+    static final long LONGEST_RECONNECT = 1000 * MS;
     static final long WIDEN_SEARCH = 50 * MS;
     static final long LEAST_ATTACH_GAP = 5 * MS;
     /** After this long without a lock manager, the search slows down. */
@@ -38,6 +42,12 @@ public final class Timing {
     /** How long most seats may belong to another cluster, with no lock manager, before the client gives up on its own. */
     static final long SUPPLANTED = 20_000 * MS;
 
+    /** A client that lives for less than half of this never opens a standby connection. */
+    static final long FIRST_STANDBY_REVIEW = 2000 * MS;
+
+    static final long LONGEST_STANDBY_REVIEW = 30_000 * MS;
+    static final long PING_STANDBY = 5000 * MS;
+
     static final long CLOSE_UNUSED = 10_000 * MS;
     /** A watch whose node has said nothing for this long, not even to a ping, is no longer taken to be following. */
     static final long WATCH_SILENCE = 1500 * MS;
@@ -49,9 +59,13 @@ public final class Timing {
     private static final long FIRST_BACKOFF = 2 * MS;
     private static final int BACKOFF_DOUBLINGS = 7;
 
+    private static final long DELAY_PER_CLIENT = MS / 5;
+    private static final long LONGEST_CROWD_DELAY = 1500 * MS;
+
     private final Driver driver;
     private final long origin;
     private final Suspensions suspensions;
+    private long crowdDelay;
 
     Timing(Driver driver) {
         this.driver = driver;
@@ -87,7 +101,24 @@ public final class Timing {
 
     /** A random wait that doubles with each retry, up to about a quarter of a second. */
     public long backoff(int retries) {
-        long half = (FIRST_BACKOFF << Math.min(retries, BACKOFF_DOUBLINGS)) / 2;
-        return half + Math.floorMod(driver.randomLong(), half);
+        return jitter(FIRST_BACKOFF << Math.min(retries, BACKOFF_DOUBLINGS));
+    }
+
+    void onClientCount(int clients) {
+        crowdDelay = Math.min(clients * DELAY_PER_CLIENT, LONGEST_CROWD_DELAY);
+    }
+
+    /**
+     * About how long a small node needs to take in all of the lock manager's clients, or zero if those are few. After a failure
+     * they all act at once, so each stretches its pauses by parts of this. Only the event thread may ask.
+     */
+    long crowdDelay() {
+        return crowdDelay;
+    }
+
+    /** Between half of the wait and all of it. */
+    long jitter(long wait) {
+        long half = wait / 2;
+        return half == 0 ? 0 : half + Math.floorMod(driver.randomLong(), half);
     }
 }

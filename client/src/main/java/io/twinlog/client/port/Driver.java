@@ -41,6 +41,11 @@ public interface Driver {
     /** Starts to connect, and tells the listener nothing before returning. Only the event thread may call it. */
     Link connect(String address, Link.Listener listener);
 
+    /** Whether the client may keep a second connection, to the likely successor of the lock manager. */
+    default boolean allowsStandby() {
+        return true;
+    }
+
     default boolean hasDetourThrough(String address) {
         return false;
     }

@@ -13,6 +13,11 @@ public interface Link {
         return true;
     }
 
+    /** Whether the node's machine has taken a TLS connection, whose handshake may be waiting behind many others. */
+    default boolean mayBeQueued() {
+        return false;
+    }
+
     /** The listener hears nothing more, not even of the close. */
     void close();
 

@@ -6,6 +6,8 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
@@ -15,6 +17,7 @@ import java.util.regex.Pattern;
 public final class Addresses {
     private static final Pattern FORM = Pattern.compile("(?:\\[([^\\]]+)]|([^\\s:,/]+)):([0-9]{1,5})");
     private static final Map<InetSocketAddress, Class<?>> FAILED_VERSIONS = new ConcurrentHashMap<>();
+    private static final Map<String, CompletableFuture<List<InetSocketAddress>>> LOOK_UPS = new ConcurrentHashMap<>();
 
     private Addresses() {}
 
@@ -61,9 +64,24 @@ public final class Addresses {
                 tried.getAddress().getClass());
     }
 
-    /** A name may stand for several nodes, so each attempt takes one at random. */
-    static InetSocketAddress resolve(String address) throws UnknownHostException {
-        List<InetSocketAddress> choices = toTry(address);
-        return choices.get(ThreadLocalRandom.current().nextInt(choices.size()));
+    /**
+     * A name may stand for several nodes, so each attempt takes one at random. Those who ask together share a look-up, or a
+     * failover would start a thread for each client.
+     */
+    static CompletableFuture<InetSocketAddress> resolve(String address) {
+        return LOOK_UPS.computeIfAbsent(
+                        address,
+                        unused -> CompletableFuture.supplyAsync(() -> lookUpOnce(address), SocketDriver.HELPERS))
+                .thenApply(choices -> choices.get(ThreadLocalRandom.current().nextInt(choices.size())));
+    }
+
+    private static List<InetSocketAddress> lookUpOnce(String address) {
+        try {
+            return toTry(address);
+        } catch (UnknownHostException e) {
+            throw new CompletionException(e);
+        } finally {
+            var unused = LOOK_UPS.remove(address);
+        }
     }
 }

@@ -127,8 +127,7 @@ public final class SocketDriver implements Driver {
 
     private Link open(String address, int magic, Link.Listener listener) {
         SocketLink link = new SocketLink(loop, tls, magic, listener);
-        // Looking up a name can block.
-        offload(() -> link.resolve(address));
+        link.connect(address);
         return link;
     }
 

@@ -13,7 +13,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
-import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
@@ -59,14 +58,17 @@ final class SocketLink implements Link {
         this.listener = listener;
     }
 
-    /** The one method that runs off the loop. */
-    void resolve(String address) {
-        try {
-            InetSocketAddress resolved = Addresses.resolve(address);
-            loop.execute(() -> open(resolved));
-        } catch (UnknownHostException | IllegalArgumentException e) {
-            loop.execute(() -> fail(e));
-        }
+    void connect(String address) {
+        var unused = Addresses.resolve(address)
+                .whenCompleteAsync(
+                        (resolved, failure) -> {
+                            if (failure == null) {
+                                open(resolved);
+                            } else {
+                                fail(Objects.requireNonNullElse(failure.getCause(), failure));
+                            }
+                        },
+                        loop::execute);
     }
 
     private void open(InetSocketAddress address) {
@@ -196,6 +198,11 @@ final class SocketLink implements Link {
     @Override
     public boolean hasRoom() {
         return filling.size() + unwritten.remaining() < ROOM_BYTES;
+    }
+
+    @Override
+    public boolean mayBeQueued() {
+        return stream instanceof TlsStream;
     }
 
     private void flushSoon() {

@@ -15,14 +15,15 @@ import org.jspecify.annotations.Nullable;
 /** TLS over a socket that never blocks. The handshake advances through reads and the writes that follow them. */
 final class TlsStream implements Stream {
     private static final int RECORDS_PER_BUFFER = 4;
+    private static final int LITTLE_BYTES = 2 << 10;
 
     private final SocketChannel channel;
     private final SSLEngine engine;
     private final int recordBytes;
-    /** This buffer and the next are kept ready for filling. */
-    private final ByteBuffer received;
+    /** This buffer and the next are kept ready for filling. They grow with the traffic, so an idle connection holds little. */
+    private ByteBuffer received;
 
-    private final ByteBuffer unsent;
+    private ByteBuffer unsent;
     private boolean bufferedInput;
 
     /** Null if the program gave a context of its own. */
@@ -42,8 +43,9 @@ final class TlsStream implements Stream {
         parameters.setEndpointIdentificationAlgorithm("HTTPS");
         engine.setSSLParameters(parameters);
         recordBytes = engine.getSession().getPacketBufferSize();
-        received = ByteBuffer.allocate(RECORDS_PER_BUFFER * recordBytes);
-        unsent = ByteBuffer.allocate(RECORDS_PER_BUFFER * recordBytes);
+        received = ByteBuffer.allocate(LITTLE_BYTES);
+        // The engine wraps nothing without room for a whole record.
+        unsent = ByteBuffer.allocate(LITTLE_BYTES + recordBytes);
         engine.beginHandshake();
     }
 
@@ -51,6 +53,7 @@ final class TlsStream implements Stream {
     public int read(ByteBuffer into) throws IOException {
         checkStillTrusted();
         boolean ended = channel.read(received) < 0;
+        received = received.hasRemaining() ? received : grown(received);
         int start = into.position();
         received.flip();
         SSLEngineResult result;
@@ -71,6 +74,7 @@ final class TlsStream implements Stream {
     @Override
     public boolean write(ByteBuffer from) throws IOException {
         checkStillTrusted();
+        unsent = from.remaining() > recordBytes ? grown(unsent) : unsent;
         boolean more = true;
         while (more || unsent.position() > 0) {
             while (more && unsent.remaining() >= recordBytes) {
@@ -84,6 +88,11 @@ final class TlsStream implements Stream {
             }
         }
         return false;
+    }
+
+    private ByteBuffer grown(ByteBuffer buffer) {
+        int bytes = RECORDS_PER_BUFFER * Math.min(buffer.capacity(), recordBytes);
+        return bytes == buffer.capacity() ? buffer : ByteBuffer.allocate(bytes).put(buffer.flip());
     }
 
     /** An authority is dropped because a key has leaked, and whoever holds that key may be at the other end. */

@@ -33,6 +33,7 @@ public final class Session {
     /** Room for a hello with the longest token. */
     private static final int FIRST_FRAME_BYTES = 4 * Wire.TOKEN_BYTES;
 
+    private static final int CLIENT_COUNT_STEP = 256;
     private static final int LEAST_READ_BYTES = 512;
     private static final long SOON_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long LATER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -63,6 +64,7 @@ public final class Session {
     /** How far the client's clock is ahead. A transaction's first attempt shows all of that. */
     private long clockLeadMicros = Long.MIN_VALUE;
 
+    private int clientCountTold;
     private boolean reading = true;
     private boolean hungUp;
     private boolean closed;
@@ -174,6 +176,7 @@ public final class Session {
         if (pinged) {
             outbox.send(place.pong());
             tellTime();
+            tellClientCount();
         }
         intake.onFrame();
     }
@@ -221,6 +224,15 @@ public final class Session {
         outbox.send(new Reply.Clock(TimeUnit.NANOSECONDS.toMicros(place.clock.nowNanos())));
     }
 
+    /** The more clients a node has, the less often each may ask it anything while all of them wait. */
+    private void tellClientCount() {
+        int count = place.sessions.get() / CLIENT_COUNT_STEP * CLIENT_COUNT_STEP;
+        if (count != clientCountTold && version >= Wire.RELEASE_0_6_VERSION) {
+            clientCountTold = count;
+            outbox.send(new Reply.ClientCount(count));
+        }
+    }
+
     /** A reply from the loop, made when this schema was the last committed. */
     void deliver(Reply reply, Schema schema) {
         if (reply instanceof Reply.Done
@@ -247,6 +259,7 @@ public final class Session {
         }
         if (first && version != 0) {
             tellTime();
+            tellClientCount();
             offerSchema();
             receive(ByteBuffer.allocate(0));
         }

@@ -35,6 +35,7 @@ public final class ReplyCodec {
     private static final int ANSWER_TABLES = 16;
     private static final int SHARED_CHANGES = 17;
     private static final int WATCH_PROGRESS = 18;
+    private static final int CLIENT_COUNT = 20;
     private static final ErrorCode[] CODES = ErrorCode.values();
     private static final DeleteCause[] CAUSES = DeleteCause.values();
 
@@ -58,6 +59,8 @@ public final class ReplyCodec {
             out.writeByte(PONG).writeVarLong(pong.epoch()).writeVarLong(pong.diskPosition());
         } else if (reply instanceof Reply.Clock clock) {
             out.writeByte(CLOCK).writeVarLong(clock.nodeMicros());
+        } else if (reply instanceof Reply.ClientCount count) {
+            out.writeByte(CLIENT_COUNT).writeVarLong(count.clients());
         } else if (reply instanceof Reply.Welcome welcome) {
             out.writeByte(WELCOME).writeVarLong(welcome.version()).writeLong(welcome.clusterId());
             out.writeString(welcome.node()).writeList(welcome.seatAddresses(), (seat, to) -> to.writeString(seat));
@@ -106,6 +109,7 @@ public final class ReplyCodec {
             case WATCH_PROGRESS -> new Reply.WatchProgress(Version.read(in), in.readList(ByteSource::readVarLong));
             case PONG -> new Reply.Pong(in.readVarLong(), in.readVarLong());
             case CLOCK -> new Reply.Clock(in.readVarLong());
+            case CLIENT_COUNT -> new Reply.ClientCount(in.readVarInt());
             case WELCOME ->
                 new Reply.Welcome(in.readVarInt(), in.readLong(), in.readString(), in.readList(ByteSource::readString));
             case REJECTED -> new Reply.Rejected(in.readEnum(CODES), in.readString());

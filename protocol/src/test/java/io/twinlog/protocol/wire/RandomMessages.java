@@ -101,6 +101,7 @@ final class RandomMessages {
                 one(new Reply[] {
                     new Reply.Pong(number(), number()),
                     new Reply.Clock(number()),
+                    new Reply.ClientCount(count()),
                     new Reply.WatchProgress(version(), some(this::number)),
                     new Reply.SharedChanges(some(this::number), count(), bytes(), version()),
                     new Reply.Unprepared(count()),

@@ -86,6 +86,12 @@ class LoopDriver implements Driver {
         return connector.apply(address, listener);
     }
 
+    /** A node has a client for each token of its HTTP callers, and few sockets for them all. */
+    @Override
+    public boolean allowsStandby() {
+        return false;
+    }
+
     @Override
     public boolean mayBlock() {
         return !thread.inEventLoop();

@@ -7,7 +7,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.EventExecutor;
@@ -73,9 +72,7 @@ public final class SeatPort implements AutoCloseable {
                 .channel(Sockets.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 // The kernel's queue is emptied at once. In there, peers would wait behind clients who have left.
-                .option(
-                        ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(strangerPlaces))
+                .option(ChannelOption.RECVBUF_ALLOCATOR, Sockets.acceptingUpTo(strangerPlaces))
                 .handler(new AcceptLimit(_ -> strangers.reserve()))
                 .childOption(ChannelOption.ALLOCATOR, KeptBuffers.SHARED)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)

@@ -55,14 +55,14 @@ final class RawClient implements AutoCloseable {
         return frames.finish().toByteArray();
     }
 
-    /** Passes over the readings of the clock, which a node sends unasked. */
+    /** Passes over the readings of the clock and the counts of clients, which a node sends unasked. */
     Reply next() throws IOException {
         if (!frame.hasRemaining()) {
             DataInputStream in = new DataInputStream(socket.getInputStream());
             frame = new ByteSource(in.readNBytes(in.readInt()));
         }
         Reply reply = ReplyCodec.read(frame);
-        return reply instanceof Reply.Clock ? next() : reply;
+        return reply instanceof Reply.Clock || reply instanceof Reply.ClientCount ? next() : reply;
     }
 
     boolean closedByNode() throws IOException {

@@ -81,7 +81,13 @@ class DetourTest extends EngineScenario {
         cluster.network().heal();
         cluster.runFor(20 * SECOND);
 
-        assertThat(process().openSockets()).singleElement().returns(manager.name(), socket -> socket.peerName());
+        assertThat(process().openSockets())
+                .extracting(socket -> socket.peerName())
+                .hasSize(2)
+                .containsOnlyOnce(manager.name());
+        assertThat(status(manager).connections())
+                .as("the other is a standby, and no detour")
+                .isEqualTo(1);
         await(incrementWithinASecond(db));
     }
 }

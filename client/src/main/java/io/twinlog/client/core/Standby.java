@@ -1,0 +1,74 @@
+package io.twinlog.client.core;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a connection to the seat that will most likely succeed the lock manager, so that a failover needs no handshake. Seats
+ * stand for election in the order of their names, which is also the order in which a welcome lists them.
+ */
+final class Standby {
+    private final Nodes nodes;
+    private final Timing timing;
+    private @Nullable Connection manager;
+    private @Nullable Node node;
+    /** That node, and the failed seats ahead of it, which may be coming back. */
+    private final List<Node> dialled = new ArrayList<>();
+
+    private long pause;
+    private long reviewAt;
+
+    Standby(Nodes nodes, Timing timing) {
+        this.nodes = nodes;
+        this.timing = timing;
+    }
+
+    @Nullable
+    Node node() {
+        return node;
+    }
+
+    boolean keeps(Node seat) {
+        return dialled.contains(seat);
+    }
+
+    /** Call this only while the lock manager answers. */
+    void tick(Connection current, long now) {
+        if (current == manager && now < reviewAt) {
+            return;
+        }
+        Node chosen = current == manager ? connectToFirstInLine(current.node) : null;
+        boolean changed = current != manager || chosen != node;
+        pause = changed ? Timing.FIRST_STANDBY_REVIEW : Math.min(2 * pause, Timing.LONGEST_STANDBY_REVIEW);
+        reviewAt = now + timing.jitter(pause + 8 * timing.crowdDelay());
+        manager = current;
+        node = chosen;
+    }
+
+    /** A seat that has failed is dialled too, but counts only once it has welcomed this client. */
+    private @Nullable Node connectToFirstInLine(Node leader) {
+        dialled.clear();
+        for (Node seat : lineAfter(leader)) {
+            dialled.add(seat);
+            if (nodes.connectIfRested(seat, timing.now()) != null && seat.problem == null) {
+                return seat;
+            }
+        }
+        return null;
+    }
+
+    private List<Node> lineAfter(Node leader) {
+        List<Node> line = new ArrayList<>(nodes.seats().stream().map(nodes::at).toList());
+        if (line.contains(leader)) {
+            Collections.rotate(line, -line.indexOf(leader));
+        } else {
+            // It was reached by another address than its seat's. Its place shows as the seats tell their names.
+            line.sort(Comparator.comparing(seat -> !seat.name.isEmpty() && seat.name.compareTo(leader.name) < 0));
+        }
+        line.removeIf(seat -> seat.name.equals(leader.name));
+        return line;
+    }
+}

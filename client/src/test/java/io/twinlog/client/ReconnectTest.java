@@ -1,0 +1,125 @@
+package io.twinlog.client;
+
+import static io.twinlog.client.ScriptedCluster.A;
+import static io.twinlog.client.ScriptedCluster.B;
+import static io.twinlog.client.ScriptedCluster.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Reply;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Counts the connections and pings that a failure costs the nodes. */
+class ReconnectTest extends ScriptedTest {
+    private Twinlog oneOfACrowd() {
+        Twinlog db = cluster.connect();
+        cluster.links.forEach(link -> link.reply(new Reply.ClientCount(5000)));
+        cluster.pass(60_000);
+        cluster.dialled.clear();
+        cluster.pings = 0;
+        return db;
+    }
+
+    @ParameterizedTest
+    @CsvSource({A + "," + B, B + "," + C, C + "," + A})
+    void aClientStaysConnectedToTheNextSeatInLine(String manager, String successor) {
+        cluster.elect(manager);
+        cluster.connect();
+        cluster.pass(20_000);
+        cluster.dialled.clear();
+        cluster.pass(100_000);
+        assertThat(cluster.links).extracting(link -> link.address).containsExactlyInAnyOrder(manager, successor);
+        assertThat(cluster.dialled).isEmpty();
+    }
+
+    @Test
+    void aDeadSeatIsPassedOverUntilItIsBack() {
+        cluster.dead.add(B);
+        cluster.connect();
+        cluster.pass(120_000);
+        assertThat(cluster.links).extracting(link -> link.address).containsExactly(A, C);
+        assertThat(Collections.frequency(cluster.dialled, B)).isLessThan(15);
+        cluster.dead.clear();
+        cluster.pass(60_000);
+        assertThat(cluster.links).extracting(link -> link.address).containsExactly(A, B);
+    }
+
+    @Test
+    void aCrowdNeedsNoHandshakeWhenTheLockManagerDies() {
+        var unused = write(oneOfACrowd());
+        cluster.nextCall();
+        cluster.kill(A);
+        cluster.pass(500);
+        cluster.elect(B);
+        long elected = cluster.millis();
+        assertThat(cluster.nextCall().node()).isEqualTo(B);
+        assertThat(cluster.millis() - elected).isLessThan(3);
+        assertThat(cluster.dialled).containsExactly(A);
+    }
+
+    @Test
+    void aCrowdPingsLittleAndDialsOnlyTheWinnerWhenTheLockManagerFreezes() {
+        var unused = write(oneOfACrowd());
+        cluster.nextCall();
+        cluster.pass(1000);
+        assertThat(cluster.pings).isBetween(1, 5);
+        cluster.frozen.add(A);
+        cluster.pass(800);
+        cluster.elect(C);
+        long elected = cluster.millis();
+        assertThat(cluster.nextCall().node()).isEqualTo(C);
+        assertThat(cluster.millis() - elected).isLessThan(3);
+        assertThat(cluster.dialled).containsExactly(C);
+    }
+
+    @Test
+    void aCrowdLooksFurtherAtOnceWhenTheSuccessorDiesToo() {
+        var unused = write(oneOfACrowd());
+        cluster.nextCall();
+        cluster.kill(A);
+        cluster.kill(B);
+        cluster.elect(C);
+        long elected = cluster.millis();
+        assertThat(cluster.nextCall().node()).isEqualTo(C);
+        assertThat(cluster.millis() - elected).isLessThan(3);
+    }
+
+    @Test
+    void aHandshakeThatWaitsItsTurnIsNotAbandoned() {
+        cluster.handshaking = true;
+        cluster.frozen.add(A);
+        cluster.connect();
+        cluster.pass(9000);
+        assertThat(cluster.dialled).hasSize(1);
+        cluster.pass(3000);
+        assertThat(cluster.dialled).hasSize(2);
+    }
+
+    @Test
+    void aFullNodeIsAskedLessAndLessOften() {
+        cluster.frozen.add(A);
+        cluster.connect();
+        for (int passed = 0; passed < 5000; passed++) {
+            cluster.links.forEach(link -> link.deliver(new Reply.Rejected(ErrorCode.OVERLOADED, "full")));
+            cluster.pass(1);
+        }
+        assertThat(cluster.dialled).hasSizeBetween(5, 14);
+    }
+
+    @Test
+    void inALongOutageClientsDialLessOftenAndNotTogether() {
+        cluster.dead.addAll(List.of(A, B, C));
+        IntStream.range(0, 100).forEach(client -> Twinlog.options(A).connect(cluster));
+        cluster.pass(60_000);
+        for (int tenth = 0; tenth < 20; tenth++) {
+            cluster.dialled.clear();
+            cluster.pass(100);
+            assertThat(cluster.dialled).hasSizeBetween(1, 30);
+        }
+    }
+}
