@@ -74,8 +74,7 @@ final class ConnectionLogins {
         Credentials given =
                 accepted(connection).filter(last -> last.user().equals(user)).orElse(null);
         if (given == null) {
-            Optional.ofNullable(ofOtherProtocols.getIfPresent(connection))
-                    .ifPresent(tracked -> tracked.hasOtherUser = true);
+            Optional.ofNullable(ofOtherProtocols.getIfPresent(connection)).ifPresent(Tracked::onOtherUser);
             return;
         }
         Optional<Set<String>> roles = connection instanceof MQTTConnection
@@ -110,16 +109,30 @@ final class ConnectionLogins {
     private final class Tracked {
         private final RemotingConnection connection;
         private final Map<List<String>, Login> own = new HashMap<>(2);
+        private final Map<List<String>, Login> dormant = new HashMap<>(2);
         private boolean closed;
         /** Set once it has logged in as a user that is not in the table, by another module. */
-        private volatile boolean hasOtherUser;
+        private boolean hasOtherUser;
 
         Tracked(RemotingConnection connection) {
             this.connection = connection;
         }
 
         void onAuthenticated() {
-            accepted(connection).ifPresentOrElse(this::loginFor, () -> hasOtherUser = true);
+            accepted(connection).ifPresentOrElse(this::loginFor, this::onOtherUser);
+        }
+
+        /** Artemis logs it in again and again, so it gets a row's roles as soon as one accepts its password. */
+        synchronized void onOtherUser() {
+            hasOtherUser = true;
+            for (Credentials given : Credentials.in(connection.getSubject())) {
+                if (!closed && given.roles().isEmpty() && ConnectionLogins.this.equals(given.checkedBy())) {
+                    dormant.computeIfAbsent(
+                            keyOf(given),
+                            first -> logins.openDormant(
+                                    given.user(), given.password().getBytes(UTF_8), this::close));
+                }
+            }
         }
 
         synchronized Login loginFor(Credentials given) {
@@ -157,6 +170,7 @@ final class ConnectionLogins {
         /** A thread that waits for a verdict still gets it. */
         synchronized void onClosed() {
             closed = true;
+            dormant.values().forEach(logins::end);
             for (Login login : own.values()) {
                 var unused = login.verdict.whenComplete((verdict, error) -> logins.end(login));
             }

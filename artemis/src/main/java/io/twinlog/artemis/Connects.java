@@ -18,10 +18,16 @@ final class Connects {
 
     /** Whether its session may have begun before this connection, or go on after it. */
     static boolean sessionLasts(MqttConnectMessage connect) {
+        return !connect.variableHeader().isCleanSession() || sessionGoesOn(connect);
+    }
+
+    /** Whether its session goes on after this connection. */
+    static boolean sessionGoesOn(MqttConnectMessage connect) {
         var expiry =
                 connect.variableHeader().properties().getProperty(MqttPropertyType.SESSION_EXPIRY_INTERVAL.value());
-        return !connect.variableHeader().isCleanSession()
-                || (expiry != null && !expiry.value().equals(0));
+        return isMqtt5(connect)
+                ? expiry != null && !expiry.value().equals(0)
+                : !connect.variableHeader().isCleanSession();
     }
 
     /** What the packet alone shows that the plugin or Artemis would refuse. */

@@ -39,6 +39,9 @@ final class HeldPackets {
 
     private static final long BYTES_OF_OBJECTS = 256;
 
+    /** A CONNECT's length leaves out its fixed header. */
+    private static final int LONGEST_HEADER_BYTES = 5;
+
     private final Channel channel;
     private final BacklogRoom room;
     private final PacketDecoder decoder;
@@ -146,6 +149,11 @@ final class HeldPackets {
 
     boolean isEmpty() {
         return packets.isEmpty() && overflow == null;
+    }
+
+    /** A part of a packet counts too. */
+    boolean hasSentAhead() {
+        return sentAhead > LONGEST_HEADER_BYTES;
     }
 
     boolean hasDisconnect() {

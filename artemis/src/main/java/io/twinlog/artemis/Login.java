@@ -19,6 +19,8 @@ final class Login {
     final byte[] password;
 
     final @Nullable String clientId;
+    /** See {@link Logins#openDormant}. */
+    final boolean beganDormant;
 
     /** Completes once Twinlog has answered, which is before the password is checked. */
     final CompletableFuture<User> firstRead = new CompletableFuture<>();
@@ -34,11 +36,16 @@ final class Login {
     /** The last row that accepted it. Null before its verdict, and once it is revoked. */
     volatile @Nullable User acceptedBy;
 
-    Login(String user, byte[] password, @Nullable String clientId, Runnable onRevoked) {
+    Login(String user, byte[] password, @Nullable String clientId, boolean beganDormant, Runnable onRevoked) {
         this.user = user;
         this.password = password;
         this.clientId = clientId;
+        this.beganDormant = beganDormant;
         this.onRevoked = onRevoked;
+    }
+
+    boolean isDormant() {
+        return beganDormant && acceptedBy == null;
     }
 
     /** Those that it has, or had at its end. Empty if it was refused or revoked. */

@@ -90,8 +90,23 @@ final class Logins implements AutoCloseable {
      * @param onRevoked closes the connection, with no wait. It runs at most once, and only after an acceptance
      */
     Login open(String user, byte[] password, @Nullable String clientId, Runnable onRevoked) {
-        Login login = new Login(user, password, clientId, onRevoked);
+        Login login = new Login(user, password, clientId, false, onRevoked);
         thread.execute(() -> begin(login));
+        return login;
+    }
+
+    /**
+     * For a connection that another login module has let in. It needs no row. Once one accepts its password, it is a login like
+     * any other. It is also revoked if that cannot be checked.
+     */
+    Login openDormant(String user, byte[] password, Runnable onRevoked) {
+        Login login = new Login(user, password, null, true, onRevoked);
+        thread.execute(() -> {
+            Account account = enter(login);
+            login.firstRead.complete(account.row);
+            judge(login, account);
+            readAgain(user, true);
+        });
         return login;
     }
 
@@ -114,9 +129,14 @@ final class Logins implements AutoCloseable {
         thread.execute(() -> accounts.keySet().forEach(user -> readAgain(user, false)));
     }
 
-    private void begin(Login login) {
+    private Account enter(Login login) {
         Account account = accounts.computeIfAbsent(login.user, first -> new Account());
         account.logins.add(login);
+        return account;
+    }
+
+    private void begin(Login login) {
+        Account account = enter(login);
         Future<?> timeout =
                 after(times.read, () -> fail(login, new TimeoutException("Twinlog did not answer in time")));
         var unused = reads.read(login.user, true).whenComplete((row, error) -> {
@@ -204,7 +224,9 @@ final class Logins implements AutoCloseable {
 
     private void conclude(Login login, Account account, Optional<PasswordHash> match) {
         if (match.isEmpty()) {
-            refuse(login, Verdict.BAD_USER);
+            if (!login.isDormant()) {
+                refuse(login, Verdict.BAD_USER);
+            }
         } else if (login.clientId != null && !account.row.mayUse(login.clientId)) {
             refuse(login, Verdict.BAD_ID);
         } else {
@@ -223,9 +245,9 @@ final class Logins implements AutoCloseable {
         refuse(login, Verdict.BAD_USER);
     }
 
-    /** Revokes a login that was accepted before. */
+    /** Revokes a login that was accepted before, or is dormant. */
     private void refuse(Login login, Verdict why) {
-        Runnable revoke = login.acceptedBy == null ? null : login.onRevoked;
+        Runnable revoke = login.acceptedBy == null && !login.isDormant() ? null : login.onRevoked;
         remove(login);
         login.acceptedBy = null;
         login.verdict.complete(why);

@@ -62,6 +62,7 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
     private State state = State.NEW;
     private @Nullable MqttConnectMessage connect;
     private boolean idIsAssigned;
+    private boolean idIsMadeUp;
     private boolean speaksMqtt5;
     /** Set once Twinlog and Artemis have both accepted it. */
     private @Nullable Login login;
@@ -199,7 +200,9 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
 
     private void onAccepted(Login accepted, Arrival arrival) {
         login = accepted;
-        then(held.catchUp(), unused -> askForId(arrival));
+        CompletableFuture<Arrival> dated =
+                held.hasSentAhead() ? arrival.noteOwnerAsync(clientId()) : CompletableFuture.completedFuture(arrival);
+        then(held.catchUp().thenCompose(unused -> dated), this::askForId);
     }
 
     private void askForId(Arrival arrival) {
@@ -247,6 +250,7 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
         if (turn.isEmpty()) {
             connect = Connects.asAStranger(connect());
             artemis.makeRoomBeside();
+            idIsMadeUp = true;
         }
         passOnAt(turn.orElseGet(() -> CompletableFuture.completedFuture(true)));
     }
@@ -262,8 +266,10 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
     private void passOn() {
         state = State.CONNECTING;
         artemis.connect(connect(), idIsAssigned);
+        // A made-up ID leaves the real session as it is, whatever this CONNECT says of its end.
+        boolean mayRepeat = sessionLasts && (idIsMadeUp || Connects.sessionGoesOn(connect()));
         connect = null;
-        resends = sessionLasts && (onlyDelivers || !isOpen()) ? new Resends() : null;
+        resends = mayRepeat && (onlyDelivers || !isOpen()) ? new Resends() : null;
         replays = true;
         var unused = held.replay(this::onPacket, artemis::isBusy).whenComplete((done, error) -> {
             replays = false;
@@ -363,7 +369,7 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
     }
 
     private void close() {
-        if (closed) {
+        if (closed && !replays) {
             end();
         } else if (state != State.OVER) {
             state = State.CLOSING;

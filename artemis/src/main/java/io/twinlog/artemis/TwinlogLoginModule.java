@@ -75,6 +75,7 @@ public final class TwinlogLoginModule implements LoginModule {
             credentials = new Credentials(user, password, logins.roles(user, password, connection), logins);
             return credentials.roles().orElseThrow(() -> new FailedLoginException("the user or the password is wrong"));
         } catch (TimeoutException outage) {
+            credentials = new Credentials(user, password, Optional.empty(), logins);
             throw new NoCacheLoginException(outage.getMessage());
         }
     }

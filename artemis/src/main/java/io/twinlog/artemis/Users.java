@@ -16,6 +16,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -58,6 +59,9 @@ final class Users {
 
     /** One user for each name, with every change that was acknowledged before this call. */
     CompletableFuture<List<User>> find(Twinlog db, List<String> names) {
+        if (!names.stream().allMatch(StandardCharsets.UTF_8.newEncoder()::canEncode)) {
+            return findByHalves(db, names);
+        }
         Steps steps = new Steps();
         List<RowStep> gets =
                 names.stream().map(name -> steps.get(table, with("name", name))).toList();
@@ -67,17 +71,21 @@ final class Users {
                         .map(get -> result.row(get).map(this::read).orElse(User.NOBODY))
                         .toList())
                 .exceptionallyCompose(error -> {
-                    if (is(error, ErrorCode.TOO_LARGE) && names.size() > 1) {
+                    if (is(error, ErrorCode.TOO_LARGE)) {
                         return findByHalves(db, names);
                     }
-                    return is(error, ErrorCode.TOO_LARGE) || is(error, ErrorCode.NO_SUCH_TABLE)
+                    return is(error, ErrorCode.NO_SUCH_TABLE)
                             ? CompletableFuture.completedFuture(
                                     names.stream().map(name -> User.NOBODY).toList())
                             : CompletableFuture.failedFuture(error);
                 });
     }
 
+    /** A name that no row can have must not fail the others. */
     private CompletableFuture<List<User>> findByHalves(Twinlog db, List<String> names) {
+        if (names.size() == 1) {
+            return CompletableFuture.completedFuture(List.of(User.NOBODY));
+        }
         int half = names.size() / 2;
         return find(db, names.subList(0, half))
                 .thenCombine(

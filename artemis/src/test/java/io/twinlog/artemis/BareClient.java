@@ -135,6 +135,12 @@ final class BareClient implements AutoCloseable {
         return text;
     }
 
+    /** Returns once the broker has read all that was sent, and the close behind it. */
+    void hangUp() throws IOException {
+        socket.shutdownOutput();
+        assertThat(next(MqttMessageType.DISCONNECT)).isEmpty();
+    }
+
     boolean isLive() {
         try {
             return send(MqttMessage.PINGREQ).next(MqttMessageType.PINGRESP).isPresent();

@@ -32,12 +32,14 @@ import javax.security.auth.Subject;
 import javax.security.auth.login.LoginException;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.client.ActiveMQClient;
 import org.apache.activemq.artemis.api.core.client.ClientSession;
 import org.apache.activemq.artemis.api.core.client.ServerLocator;
 import org.apache.activemq.artemis.core.config.Configuration;
 import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
 import org.apache.activemq.artemis.core.management.impl.ManagementRemotingConnection;
+import org.apache.activemq.artemis.core.remoting.CloseListener;
 import org.apache.activemq.artemis.core.security.CheckType;
 import org.apache.activemq.artemis.core.security.Role;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
@@ -52,6 +54,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two brokers that form a cluster, speak a second protocol, have {@link Neighbors}, and log their users in again five times a second. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -266,7 +270,13 @@ class ClusteredBrokersTest {
             plugin.registered(broker);
             opened.add(() -> plugin.unregistered(broker));
         }
-        RemotingConnection connection = new ManagementRemotingConnection();
+        RemotingConnection connection = new ManagementRemotingConnection() {
+            /** The plugin knows a connection only while that keeps its listener, as real ones do. */
+            @Override
+            public void addCloseListener(CloseListener listener) {
+                opened.add(listener::connectionClosed);
+            }
+        };
         plugins.get(1).afterCreateConnection(connection);
         putUser("lasting", KEY, true, "devices");
         Logins logins = TwinlogPlugin.storeOf("mqtt", connection).orElseThrow().logins;
@@ -344,6 +354,59 @@ class ClusteredBrokersTest {
     void aTableThatIsGoneHasNoUsersAndIsNoOutage() {
         assertThat(new Users("dropped", warning -> {}).find(db, List.of("ada")).join())
                 .containsExactly(User.NOBODY);
+    }
+
+    @Test
+    void aNameWithHalfACharacterDoesNotHideTheUsersThatAreReadWithIt() {
+        assertThat(new Users("mqtt", warning -> {})
+                        .find(db, List.of("ada", "cut\uD83D", "slow"))
+                        .join())
+                .extracting(User::roles)
+                .containsExactly(Set.of("devices"), Set.of(), Set.of("devices"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aGuestThatBecameAUserEndsWithThatUser(boolean inAnOutage) throws Exception {
+        String user = "visitor-" + inAnOutage;
+        ClientSession session;
+        if (inAnOutage) {
+            putUser(user, KEY, true, "devices");
+            cluster.pause("n1");
+        }
+        try {
+            session = coreSession(user);
+        } finally {
+            cluster.resume("n1");
+        }
+        putUser(user, KEY, true, "devices");
+        RemotingConnection connection = session.getSessionFactory().getConnection();
+        eventually(() -> {
+            session.createQueue(QueueConfiguration.of(user));
+            return session.createConsumer(user);
+        });
+
+        db.delete("mqtt_users", with("name", user));
+        eventually(() -> assertThat(connection.isDestroyed())
+                .as("the end of the connection")
+                .isTrue());
+    }
+
+    @Test
+    void aDeviceThatMovesWithASlowBacklogDisplacesItsOldConnectionAtItsFirstTry() throws Exception {
+        // A broker that is itself late may refuse, so each try is another device's first.
+        eventually(() -> {
+            String id = "mover" + System.nanoTime();
+            admitted(east.port, as(id));
+            BareClient moved = new BareClient(west.port);
+            opened.add(moved);
+            moved.send(as(id).build(), BareClient.message("unread", " ".repeat(1000)));
+            for (int i = 0; i < 15; i++) {
+                Thread.sleep(100);
+                moved.send(BareClient.message("unread", " ".repeat(1000)));
+            }
+            return assertThat(moved.answer()).isZero();
+        });
     }
 
     @Test

@@ -190,6 +190,48 @@ class DepartedClientsTest {
         }
     }
 
+    @Test
+    void aMessageOfQos2IsDeliveredIfItsSessionEndsWithItsConnection() throws Exception {
+        try (BareClient reader = readerOf("brief")) {
+            sendAndLeave(
+                    as("brief")
+                            .protocolVersion(MqttVersion.MQTT_5)
+                            .cleanSession(false)
+                            .build(),
+                    once("brief").build(),
+                    BareClient.message("brief", "end"));
+            assertThat(reader.receive()).isEqualTo("once");
+        }
+    }
+
+    @Test
+    void aDevicesNextConnectionDoesNotCutItsBacklogShort() throws Exception {
+        String padding = " ".repeat(8000);
+        try (BareClient reader = readerOf("hasty");
+                BareClient device = new BareClient(broker.port);
+                BareClient next = new BareClient(broker.port)) {
+            device.send(as("hasty").build(), BareClient.message("stalled", padding));
+            for (long sent = 0; sent < BacklogRoom.MEMORY_BYTES * 5 / 4; sent += padding.length()) {
+                device.send(BareClient.message("unread", padding));
+            }
+            assertThat(device.send(BareClient.message("hasty", "last")).answer())
+                    .isZero();
+            device.hangUp();
+
+            String former = connectionOf("hasty");
+            next.send(as("hasty").build(), BareClient.message("hasty", "next"));
+            assertThat(Waiting.until(() -> !connectionOf("hasty").equals(former), Duration.ofMinutes(1)))
+                    .isTrue();
+            Files.createFile(folder.resolve("flow"));
+            assertThat(reader.receive()).isEqualTo("last");
+            assertThat(reader.receive()).isEqualTo("next");
+        }
+    }
+
+    private static String connectionOf(String id) {
+        return db.get("mqtt_clients", with("id", id)).orElseThrow().getString("connection");
+    }
+
     private static void awaitRelease(String id) {
         assertThat(Waiting.until(() -> db.get("mqtt_clients", with("id", id)).isEmpty(), Duration.ofMinutes(1)))
                 .isTrue();

@@ -15,12 +15,16 @@ import javax.security.auth.callback.CallbackHandler;
 import javax.security.auth.callback.NameCallback;
 import javax.security.auth.callback.UnsupportedCallbackException;
 import javax.security.auth.login.FailedLoginException;
+import javax.security.auth.login.LoginException;
 import javax.security.auth.spi.LoginModule;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.api.core.Message;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTInterceptor;
 import org.apache.activemq.artemis.core.server.ServerSession;
 import org.apache.activemq.artemis.core.server.plugin.ActiveMQServerPlugin;
+import org.apache.activemq.artemis.core.transaction.Transaction;
 import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
+import org.apache.activemq.artemis.spi.core.security.jaas.GuestLoginModule;
 
 /** Other extensions of a broker, beside Twinlog's. Each troubles one user. */
 public final class Neighbors {
@@ -45,6 +49,41 @@ public final class Neighbors {
                 session.getRemotingConnection().destroy();
             }
         }
+
+        /** A message to "stalled" waits until there is a file named "flow". */
+        @Override
+        public void beforeSend(
+                ServerSession session, Transaction tx, Message message, boolean direct, boolean noQueue) {
+            if ("stalled".equals(message.getAddress())) {
+                Waiting.until(() -> Files.exists(Path.of("flow")), Duration.ofMinutes(2));
+            }
+        }
+    }
+
+    /** Artemis's guest module, for the names that begin with "visitor". */
+    public static final class Guests extends GuestLoginModule {
+        private CallbackHandler handler;
+
+        @Override
+        public void initialize(Subject subject, CallbackHandler given, Map<String, ?> shared, Map<String, ?> options) {
+            super.initialize(subject, given, shared, options);
+            handler = given;
+        }
+
+        @Override
+        public boolean login() throws LoginException {
+            return String.valueOf(nameFrom(handler)).startsWith("visitor") && super.login();
+        }
+    }
+
+    private static String nameFrom(CallbackHandler handler) {
+        NameCallback name = new NameCallback("user");
+        try {
+            handler.handle(new Callback[] {name});
+        } catch (IOException | UnsupportedCallbackException e) {
+            throw new IllegalStateException(e);
+        }
+        return name.getName();
     }
 
     /** It knows nobody. The user "slow" waits for its answer until there is a file named "answer", and the first login of "tardy" for "go". */
@@ -60,16 +99,11 @@ public final class Neighbors {
 
         @Override
         public boolean login() throws FailedLoginException {
-            NameCallback name = new NameCallback("user");
-            try {
-                handler.handle(new Callback[] {name});
-            } catch (IOException | UnsupportedCallbackException e) {
-                throw new IllegalStateException(e);
-            }
-            if ("slow".equals(name.getName())) {
+            String name = nameFrom(handler);
+            if ("slow".equals(name)) {
                 System.out.println("A slow login has begun");
                 Waiting.until(() -> Files.exists(Path.of("answer")), Duration.ofMinutes(2));
-            } else if ("tardy".equals(name.getName()) && TARDY.getAndSet(false)) {
+            } else if ("tardy".equals(name) && TARDY.getAndSet(false)) {
                 System.out.println("A tardy login has begun");
                 Waiting.until(() -> Files.exists(Path.of("go")), Duration.ofMinutes(2));
             }

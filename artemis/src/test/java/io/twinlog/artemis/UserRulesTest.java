@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
+import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.client.ActiveMQClient;
 import org.apache.activemq.artemis.api.core.client.ClientSessionFactory;
 import org.apache.activemq.artemis.api.core.client.ServerLocator;
@@ -79,15 +80,21 @@ class UserRulesTest {
         BareClient bystander = admitted("bystander", "bystander", "key");
         BareClient device = admitted(user, user, "key");
         assertThat(device.subscribe("news")).isTrue();
-        ClientSessionFactory withASession = coreConnection(user);
-        withASession.createSession(user, "key", false, true, true, false, 0);
-        ClientSessionFactory withNone = coreConnection(user);
+        ClientSessionFactory factory = coreConnection(user);
+        await("a session", () -> getsASession(factory, user));
+        RemotingConnection withASession = factory.getConnection();
+        RemotingConnection withNone = coreConnection(user).getConnection();
+        assertThat(List.of(withASession, withNone)).noneMatch(RemotingConnection::isDestroyed);
 
         switch (change) {
             case DELETED -> db.delete("mqtt_users", with("name", user));
             case DISABLED -> db.put("mqtt_users", row(user, OF_KEY, "devices").and("enabled", false));
             case NEW_PASSWORD -> putUser(user, OF_OTHER, "devices");
             case LOST_A_ROLE -> putUser(user, OF_KEY, "others");
+        }
+        if (change != Change.LOST_A_ROLE) {
+            assertThat(getsASession(coreConnection("bystander"), user)).isFalse();
+            assertThat(answer("next", user, "key")).isEqualTo(BAD_USER);
         }
 
         await("the MQTT connection closes", () -> !device.isLive());
@@ -117,7 +124,7 @@ class UserRulesTest {
         db.delete("mqtt_users", with("name", "gone"));
 
         try {
-            ClientSessionFactory remembered = coreConnection("gone");
+            RemotingConnection remembered = coreConnection("gone").getConnection();
             await("the connection closes", () -> hasEnded(remembered));
         } catch (ActiveMQException refusedAtOnce) {
             // Artemis's cache has run out.
@@ -200,8 +207,19 @@ class UserRulesTest {
         return locator.createSessionFactory();
     }
 
-    private static boolean hasEnded(ClientSessionFactory factory) {
-        RemotingConnection connection = factory.getConnection();
+    /** A right user is refused too if Twinlog takes over a second. */
+    private static boolean getsASession(ClientSessionFactory factory, String user) {
+        try {
+            opened(factory.createSession(user, "key", false, true, true, false, 0));
+            return true;
+        } catch (ActiveMQException refusal) {
+            assertThat(refusal).isInstanceOf(ActiveMQSecurityException.class);
+            return false;
+        }
+    }
+
+    /** Its factory must not be asked, since that would connect again. */
+    private static boolean hasEnded(RemotingConnection connection) {
         return connection == null || connection.isDestroyed();
     }
 

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class Admitting {
     private static final long LEAST_TRY_NANOS = Duration.ofMillis(50).toNanos();
 
-    private static final long LEAST_PROMPT_NANOS = Duration.ofSeconds(1).toNanos();
-
     /** The pauses between them add up to between one and two seconds. */
     private static final int TRIES_WHILE_IN_USE = 15;
 
@@ -30,7 +28,7 @@ final class Admitting {
     private final boolean yields;
     private final @Nullable Claimant claimant;
     private final Programs.Admit admit;
-    private final long arrivedAt;
+    private final Arrival arrival;
     private final long askedAt;
     private final long answerNanos;
     private final CompletableFuture<Admission> outcome;
@@ -56,7 +54,7 @@ final class Admitting {
             Arguments arguments,
             Listener listener) {
         this.registry = arrival.registry;
-        this.arrivedAt = arrival.time;
+        this.arrival = arrival;
         this.answerNanos = answerNanos;
         this.yields = yields;
         this.claimant = arrival.claimant;
@@ -152,7 +150,7 @@ final class Admitting {
                     }
                     if (error != null) {
                         fail(error);
-                    } else if (result == null || !isWanted() || !isPrompt()) {
+                    } else if (result == null || !isWanted() || !arrival.isPrompt()) {
                         refuse(
                                 "this admission was delayed, and another connection may have taken the client ID meanwhile");
                     } else {
@@ -169,11 +167,6 @@ final class Admitting {
 
     private void fail(TwinlogException error) {
         outcome.completeExceptionally(erased != null && error.retryable() ? erased : error);
-    }
-
-    /** A device that has waited for longer may have given up, so an owner that is new by then may be the device itself. */
-    private boolean isPrompt() {
-        return registry.threads.now() - arrivedAt <= Math.max(LEAST_PROMPT_NANOS, registry.timeoutNanos / 10);
     }
 
     private boolean isWanted() {

@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
 public final class Arrival {
     private static final long ANSWER_NANOS = Duration.ofMinutes(1).toNanos();
 
+    private static final long LEAST_PROMPT_NANOS = Duration.ofSeconds(1).toNanos();
+
     final Registry registry;
     final Version seen;
-    final long time;
+    private final long time;
     final @Nullable Claimant claimant;
 
     Arrival(Registry registry) {
@@ -37,6 +39,25 @@ public final class Arrival {
             throw new IllegalStateException("only a registry that was opened with byUser() can admit as a user");
         }
         return new Arrival(registry, seen, time, user);
+    }
+
+    /**
+     * The same arrival, which may displace the ID's present owner however late it is admitted. Call it before a long wait. It gives
+     * this arrival unchanged if the cluster does not answer promptly.
+     */
+    public CompletableFuture<Arrival> noteOwnerAsync(String clientId) {
+        CompletableFuture<Arrival> noted = registry.threads.newFuture();
+        registry.db.run(
+                registry.programs.look,
+                Arguments.of(clientId),
+                (result, error) -> noted.complete(
+                        result != null && isPrompt() ? new Arrival(registry, result.version(), time, claimant) : this));
+        return noted;
+    }
+
+    /** A device that has waited for longer may have given up, so an owner that is new by then may be the device itself. */
+    boolean isPrompt() {
+        return registry.threads.now() - time <= Math.max(LEAST_PROMPT_NANOS, registry.timeoutNanos / 10);
     }
 
     /**
