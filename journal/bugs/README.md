@@ -33,6 +33,11 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A client that left a long backlog on a slow link passed for live, and lost part of it](a-backlog-on-a-slow-link-is-cut-short.md) | Fixed |
 | [Backlogs behind CONNECTs filled a broker's memory](backlogs-fill-a-brokers-memory.md) | Fixed |
 | [A message of QoS 2 was delivered twice](a-message-of-qos-2-is-delivered-twice.md) | Fixed |
+| [A connection that came in as a guest got a user's roles, and outlived that user](a-guest-outlives-its-user.md) | Fixed |
+| [A device's next connection cut its backlog short](a-reconnect-cuts-a-backlog-short.md) | Fixed |
+| [A message of QoS 2 was dropped though no session was left to repeat it](qos-2-is-dropped-with-no-session-to-repeat-it.md) | Fixed |
+| [A device that moved to another broker with a slow backlog was refused](a-slow-backlog-makes-a-takeover-late.md) | Fixed |
+| [A name with half a character failed the logins that were read with it](a-bad-name-fails-other-logins.md) | Fixed |
 | [After quick restarts, a node followed only one log](an-embedded-node-misses-one-log.md) | Fixed |
 | [The message of a client that sent and left was lost](b2-send-and-leave.md) | Fixed |
 | [An ID that Artemis assigned was live twice](b3-assigned-id-is-live-twice.md) | Fixed |
