@@ -81,6 +81,28 @@ class WatchTest extends ScriptedTest {
     }
 
     @Test
+    void aConnectionsProgressMovesOnlyTheWatchesThatHaveStartedAndDoNotLag() {
+        Twinlog db = connect();
+        List<Received> watches = new ArrayList<>();
+        for (int i = 0; i < 3; i++) {
+            var unused = db.watchAsync("memory", List.of(), new Version(1, 10), events::add);
+            watches.add(cluster.nextCall());
+        }
+        watches.get(0).done(10);
+        watches.get(1).done(10);
+
+        List<Long> lagging = List.of(watches.get(1).call().sequence());
+        watches.get(0).link().reply(new Reply.WatchProgress(new Version(1, 50), lagging));
+        cluster.pass(1);
+        cluster.frozen.add(B);
+
+        assertThat(events).containsExactly(new WatchEvent.Changes(List.of(), new Version(1, 50)));
+        assertThat(List.of(cluster.nextCall(), cluster.nextCall(), cluster.nextCall()))
+                .map(resumed -> after(resumed).position())
+                .containsExactly(50L, 10L, 10L);
+    }
+
+    @Test
     void aResetIsAnEventAndTheWatchGoesOnFromTheNewEpochsStart() {
         end(startWatch(), Reply.WatchEnd.RESET, new Version(2, 33));
         assertThat(events).containsExactly(new WatchEvent.Reset(new Version(2, 0)));

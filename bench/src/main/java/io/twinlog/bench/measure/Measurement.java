@@ -60,6 +60,8 @@ enum Measurement {
     GREEDY("p99Ms", "--seconds 15", Pressures::greedyClient),
     CAPACITY("tableMebibytes", "--seconds 10 --devices 10000", Capacity::fill),
     WATCH_PAUSE("watchGaps", "", Watchers::pauseWatch),
+    WATCH_KILL("worstLagMs", "--rate 100000", WatchFleet::killFollower),
+    WATCH_FREEZE("worstLagMs", "--rate 100000", WatchFleet::freezeFollower),
     MIRROR_BURST("caughtUpMs", "", Watchers::burstUnderMirror),
     SHAPES("worstRatio", "", null);
 

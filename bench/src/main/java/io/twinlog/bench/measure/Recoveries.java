@@ -96,7 +96,7 @@ public final class Recoveries {
         });
     }
 
-    private static List<NodeSpec> managerFirst(Trial trial) {
+    static List<NodeSpec> managerFirst(Trial trial) {
         String manager = trial.cluster.awaitLockManager();
         return trial.cluster.nodes().stream()
                 .sorted(Comparator.comparing(node -> !node.name().equals(manager)))

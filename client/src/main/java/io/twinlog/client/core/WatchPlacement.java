@@ -1,5 +1,6 @@
 package io.twinlog.client.core;
 
+import io.twinlog.protocol.Limits;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ final class WatchPlacement {
         moveAt = Timing.NEVER;
         triedAt = now;
         tries++;
-        return better == null || better == manager ? List.of() : movable;
+        boolean fits = better != null && better.watches + movable.size() <= Limits.WATCHES_PER_CONNECTION;
+        return fits && better != manager ? movable : List.of();
     }
 }

@@ -302,12 +302,12 @@ public final class Watches {
         }
     }
 
-    /** A listener that is busy goes to the back of the line. */
+    /** A watch that has no room goes to the back of the line. */
     private void tellProgress(Subscription watch) {
-        if (watch.unreadBytes.get() == 0) {
+        long bytes = Reply.Changes.heapBytes(List.of());
+        if (unread.hasRoom(watch.unreadBytes.get(), bytes)) {
             Version through = Objects.requireNonNull(watch.after);
-            Reply.Changes none = new Reply.Changes(watch.sequence, watch.target.tableId(), List.of(), through);
-            tell(watch, none, Reply.Changes.heapBytes(none.changes()));
+            tell(watch, new Reply.Changes(watch.sequence, watch.target.tableId(), List.of(), through), bytes);
         } else {
             untold.remove(watch);
             untold.add(watch);

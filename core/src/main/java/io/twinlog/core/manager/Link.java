@@ -23,7 +23,7 @@ public final class Link implements Consumer<Reply> {
         return connection;
     }
 
-    /** The version that was agreed in the hello. Nothing newer may be sent. */
+    /** The highest that the client speaks. Its welcome may have named a lower one. */
     public int protocolVersion() {
         return protocolVersion;
     }
