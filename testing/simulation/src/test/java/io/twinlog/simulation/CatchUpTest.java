@@ -97,9 +97,10 @@ class CatchUpTest {
         }
     }
 
-    @Test
-    void newSeatsFindEachOtherWhenOnlyTheirLogsRememberTheChange() {
-        try (SimulatedCluster cluster = SimulatedCluster.start(1, 1)) {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void newSeatsFindEachOtherWhenOnlyTheirLogsRememberTheChange(boolean trustDisks) {
+        try (SimulatedCluster cluster = SimulatedCluster.start(1, 1, trustDisks)) {
             Twinlog db = connectAndCreateTables(cluster);
             SimulatedNode founder = cluster.awaitLeader();
             List<SimulatedNode> joiners =
@@ -116,7 +117,13 @@ class CatchUpTest {
             cluster.nodes().forEach(SimulatedNode::kill);
             for (int i = 0; i < joiners.size(); i++) {
                 joiners.get(i).tableDisk().restore(tablesBefore.get(i));
-                joiners.get(i).startTrustingDisks();
+                joiners.get(i).start();
+            }
+            if (!trustDisks) {
+                cluster.runFor(5 * SECOND);
+                assertThat(joiners.getFirst().node().cluster().status().awaitedSeats())
+                        .containsExactly(founder.name());
+                cluster.await(cluster.declareLost(joiners.getFirst(), List.of(founder)));
             }
 
             assertThat(cluster.await(count(db, "a", DISK))).isEqualTo(1);

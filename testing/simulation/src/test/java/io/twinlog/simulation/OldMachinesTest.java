@@ -561,6 +561,23 @@ class OldMachinesTest {
     }
 
     @Test
+    void aNodeThatStopsBeforeItIsUpAgainCountsOnNoSilentSeat() {
+        start(1, 3);
+        List<SimulatedNode> moved = cluster.nodes().subList(0, 2);
+        askToStop(moved.getFirst());
+        SimulatedNode restarted = moved.getLast();
+        restarted.kill();
+        restarted.start();
+        cluster.runFor(SECOND);
+        askToStop(restarted);
+        cluster.await("it has stopped", () -> !restarted.running());
+
+        moveAndMoveBack(moved);
+
+        assertThat(moved).noneMatch(SimulatedNode::ready);
+    }
+
+    @Test
     void aPlannedRestartDuringAnOutageLeavesAMajorityEnough() {
         startTrustingDisks(1, 3);
         List<SimulatedNode> back = stopTheLastNodeInAnOutage();

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param tail the stored entries after the applied one, or null if the stored log does not lead up to that
  * @param tailIsPartial whether the tail is only the beginning of more than fits in memory. Then all of it may be applied
  * @param condemnedDisk the id of a disk whose tables were found to differ from a majority's, or zero
- * @param suspect whether the disk has the mark {@link LogKeys#SUSPECT}
+ * @param suspectBoot see {@link LogKeys#SUSPECT}; zero if there is none
  */
 record DiskImage(
         @Nullable Identity identity,
@@ -39,7 +39,7 @@ record DiskImage(
         @Nullable List<Entry> tail,
         boolean tailIsPartial,
         long condemnedDisk,
-        boolean suspect) {
+        long suspectBoot) {
 
     List<Entry> entries() {
         return tail == null ? List.of() : tail;

@@ -111,7 +111,8 @@ final class DiskLoader {
                                         tailIsPartial,
                                         decode(log.get(8).or(tables::getLast), ByteSource::readLong)
                                                 .orElse(0L),
-                                        log.get(9).isPresent());
+                                        decode(log.get(9), ByteSource::readVarLong)
+                                                .orElse(0L));
                             } catch (MalformedException malformed) {
                                 damaged.accept(String.valueOf(malformed.getMessage()));
                                 return;

@@ -3,12 +3,14 @@ package io.twinlog.core.cluster.disk;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
+import io.twinlog.core.cluster.messages.Boots;
 import io.twinlog.core.cluster.messages.DiskTestimony;
 import io.twinlog.core.cluster.messages.DiskTestimony.Trust;
 import io.twinlog.core.cluster.messages.Report;
 import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.WriteBatch;
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Position;
 import io.twinlog.raft.Progress;
@@ -50,8 +52,8 @@ public final class DiskTrust {
     private boolean outnumbered;
     private boolean electable;
     private boolean pardoned;
-    /** Whether the disk has the mark {@link LogKeys#SUSPECT}, which outlasts this machine's count. */
-    private boolean suspect;
+    /** The mark {@link LogKeys#SUSPECT}, which outlasts this machine's count, or zero. */
+    private long suspectBoot;
     /** The first term of the era that this disk went on in, or zero. It spreads as a fence does. */
     private long eraTerm;
 
@@ -163,8 +165,10 @@ public final class DiskTrust {
         awaited = List.of();
         pardoned = false;
         Tally.Verdict verdict = tally.judge(booted, image.flushCount());
-        suspect = image.suspect();
+        suspectBoot = image.suspectBoot();
         if (barred()) {
+            // The store may have been reopened before it took the mark.
+            markSuspect(booted.boots().count());
             return;
         }
         if (image.fork() != null) {
@@ -173,6 +177,9 @@ public final class DiskTrust {
             barAsOld(booted, "the operator says that it was restored");
         } else if (verdict == Tally.Verdict.OLD) {
             barAsOld(booted, "it is an old copy: this machine has seen a later state of it");
+        } else if (suspectBoot != 0
+                && Boots.eraOf(suspectBoot) == Boots.eraOf(booted.boots().count())) {
+            barAsOld(booted, "it was known to be an old copy at an earlier start");
         } else if (verdict == Tally.Verdict.CURRENT && !boot.amongStrangers) {
             tally.vouchFor(booted, image.flushCount());
         } else {
@@ -183,6 +190,7 @@ public final class DiskTrust {
 
     void barAsOld(Identity disk, String reason) {
         tally.condemn(disk);
+        markSuspect(disk.boots().count());
         bar(Trust.OLD, reason);
     }
 
@@ -200,7 +208,6 @@ public final class DiskTrust {
     }
 
     Fate reviewBarred(BootCheck boot, RaftLog log) {
-        markSuspect(true);
         Hearing hearing = hear(boot, log);
         if (hearing.goesOnWithoutUs()) {
             return Fate.REBUILD;
@@ -261,7 +268,7 @@ public final class DiskTrust {
             Hearing hearing = hear(boot, raft.log());
             if (isTakenOnTrust(boot, hearing) || reviewDoubt(doubt, hearing, raft)) {
                 LOG.info("This node's disk counts as current");
-                markSuspect(false);
+                markSuspect(0);
                 startAfresh();
                 raft.setVotingFloor(Position.START);
                 tally.vouchFor(disk, member.flushCount());
@@ -274,7 +281,7 @@ public final class DiskTrust {
     /** A seat without the setting would count this disk as a witness, so all that answer must have it. */
     private boolean isTakenOnTrust(BootCheck boot, Hearing hearing) {
         return context.settings.trustDisks()
-                && !suspect
+                && suspectBoot == 0
                 && !boot.amongStrangers
                 && hearing.soundMajority()
                 && peers.expected().stream()
@@ -300,11 +307,14 @@ public final class DiskTrust {
         return open.isOver(raft);
     }
 
-    private void markSuspect(boolean marked) {
-        if (marked != suspect) {
-            suspect = marked;
-            WriteBatch mark = marked
-                    ? new WriteBatch().put(LogKeys.SUSPECT, new byte[] {1})
+    private void markSuspect(long boot) {
+        if (boot != suspectBoot) {
+            suspectBoot = boot;
+            WriteBatch mark = boot != 0
+                    ? new WriteBatch()
+                            .put(
+                                    LogKeys.SUSPECT,
+                                    new ByteSink().writeVarLong(boot).toByteArray())
                     : new WriteBatch().delete(LogKeys.SUSPECT);
             context.ports.logStore().write(mark, true, () -> {});
         }

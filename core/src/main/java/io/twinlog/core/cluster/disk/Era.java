@@ -40,7 +40,7 @@ public final class Era {
     public static String obstacle(Peers peers) {
         return peers.clocksAgree() || peers.epochAbove() != 0
                 ? ""
-                : "the next epoch comes from the wall clocks, and no majority of them is within "
+                : "the next epoch comes from the wall clocks, and no majority of the seats has clocks within "
                         + Peers.MOST_SKEW.toSeconds()
                         + " s of each other. Set them, or give --epoch-above with the highest epoch that any client has seen";
     }

@@ -21,7 +21,10 @@ final class LogKeys {
     static final byte[] FORK = {0, 'f'};
     /** The id of this disk, once its tables have been found to differ from a majority's. */
     static final byte[] CONDEMNED = {0, 'd'};
-    /** Present from when the disk is found or said to be an old copy until the other seats have confirmed it. */
+    /**
+     * The number of the boot in which the disk was found or said to be an old copy. It bars the disk for the rest of that
+     * era of boots, and is present until the other seats have confirmed the disk.
+     */
     static final byte[] SUSPECT = {0, 'o'};
 
     static final byte[] ENTRIES_START = {1};

@@ -17,7 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,9 +45,9 @@ public final class Context {
     private Roster roster;
     private long rosterSince;
     private @Nullable Roster foreseen;
-    private Map<String, String> redirected = Map.of();
-    private long redirectedUntil;
+    private final Map<String, Redirect> redirects = new TreeMap<>();
     private long epochAbove;
+    private long orderedEpochAbove;
     private Lineage lineage = Lineage.UNKNOWN;
     private long acceptedEra;
     private boolean hasElected;
@@ -139,7 +139,12 @@ public final class Context {
 
     /** The operator's word that no higher epoch has been used, so the next must be above it. Zero if there is none. */
     public long epochAbove() {
-        return epochAbove;
+        return Math.max(epochAbove, orderedEpochAbove);
+    }
+
+    /** The highest bound among the orders that are open, or zero. */
+    public void setOrderedEpochAbove(long bound) {
+        orderedEpochAbove = bound;
     }
 
     public void noteEpochAbove(long bound) {
@@ -211,8 +216,9 @@ public final class Context {
 
     /** Empty if it is not known. */
     public String addressOf(String name) {
-        String ordered = redirected.get(name);
-        String address = ordered != null && now() < redirectedUntil ? ordered : addresses.get(name);
+        Redirect ordered = redirects.get(name);
+        String address =
+                ordered != null && now() < ordered.until() ? ordered.seat().address() : addresses.get(name);
         return address != null ? address : visitors.getOrDefault(name, "");
     }
 
@@ -242,14 +248,18 @@ public final class Context {
         }
     }
 
-    /** Uses addresses that an order gives and no roster has yet, for as long as the order is repeated. */
-    void redirect(List<Seat> moving) {
-        redirected = moving.stream().collect(Collectors.toMap(Seat::name, Seat::address));
-        redirectedUntil = now() + pace.patience();
+    private record Redirect(Seat seat, long until) {}
+
+    /** Uses an address that an order gives and no roster has yet, for as long as this is repeated. */
+    void redirect(Seat moving) {
+        redirects.put(moving.name(), new Redirect(moving, now() + pace.patience()));
     }
 
-    boolean isRedirectedTo(Seat seat) {
-        return seat.address().equals(redirected.get(seat.name())) && now() < redirectedUntil;
+    List<Seat> redirected() {
+        return redirects.values().stream()
+                .filter(redirect -> now() < redirect.until())
+                .map(Redirect::seat)
+                .toList();
     }
 
     /** Notes the address of a node, unless the roster or the settings give one. */

@@ -56,11 +56,19 @@ public final class Peers {
         List<Seat> moving = order.seats().stream()
                 .filter(seat ->
                         !seat.name().equals(context.name()) && !order.staying().contains(seat.name()))
-                .filter(seat -> context.isRedirectedTo(seat) || (!led && isSilentElsewhere(seat)))
+                .filter(seat -> context.redirected().contains(seat) || (!led && isSilentElsewhere(seat)))
                 .toList();
-        if (!moving.isEmpty() && order.from().equals(Seat.names(order.seats()))) {
-            context.redirect(moving);
+        if (order.from().equals(Seat.names(order.seats()))) {
+            moving.forEach(context::redirect);
         }
+    }
+
+    /** An ordered address outlasts its order while the seat answers there, since the wait may need a further order to end. */
+    public void keepMoves() {
+        context.redirected().stream()
+                .filter(seat -> get(seat.name()).inTouch()
+                        && get(seat.name()).otherAddress().isEmpty())
+                .forEach(context::redirect);
     }
 
     private boolean isSilentElsewhere(Seat seat) {
@@ -135,8 +143,9 @@ public final class Peers {
         return agree(wallClocks());
     }
 
-    private static boolean agree(long[] clocks) {
-        int half = clocks.length / 2;
+    /** A minority of the seats may be most of those that answer, so the absent ones count against. */
+    private boolean agree(long[] clocks) {
+        int half = Math.clamp(context.newestRoster().seats().size() / 2, clocks.length / 2, clocks.length - 1);
         return IntStream.range(half, clocks.length)
                 .anyMatch(last -> clocks[last] - clocks[last - half] <= MOST_SKEW.toMillis());
     }

@@ -214,11 +214,11 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     /** @param epochAbove the highest epoch that the operator knows to have been used, or zero */
     public void declareLost(List<String> seats, long epochAbove, Consumer<OrderResult> done) {
-        context.noteEpochAbove(epochAbove);
         long epoch = context.roster().epoch().number();
         order(new DeclareLost(context.newId(), epoch, seats, epochAbove), DECLARE_LOST_LIMIT, result -> {
             long reached = context.roster().epoch().number();
-            if (result.done() && reached <= epochAbove) {
+            boolean namedEpochGoesOn = reached == epochAbove && reached == epoch;
+            if (result.done() && reached <= epochAbove && !namedEpochGoesOn) {
                 done.accept(new OrderResult(
                         false, true, "the cluster went on before it heard of --epoch-above, in epoch " + reached));
                 return;
@@ -238,12 +238,15 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
                                 "the other seats are no majority, so they cannot go on. Bring seats back, or see: twinlog recover"));
                 return;
             }
-            String wait = result.done() ? "" : participant.waitingFor();
-            done.accept(
-                    wait.isEmpty()
-                            ? result
-                            : new OrderResult(false, result.underWay(), result.message() + ". Status: " + wait));
+            done.accept(withStatus(result));
         });
+    }
+
+    private OrderResult withStatus(OrderResult result) {
+        String wait = result.done() ? "" : participant.waitingFor();
+        return wait.isEmpty()
+                ? result
+                : new OrderResult(false, result.underWay(), result.message() + ". Status: " + wait);
     }
 
     private boolean hasBegunEraSince(long epoch) {
@@ -276,7 +279,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         order(
                 new ChangeSeats(context.newId(), from.stream().sorted().toList(), checked, staying),
                 CHANGE_SEATS_LIMIT,
-                done);
+                result -> done.accept(withStatus(result)));
     }
 
     @Override

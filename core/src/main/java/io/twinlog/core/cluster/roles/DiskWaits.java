@@ -10,6 +10,7 @@ import io.twinlog.core.cluster.messages.DiskTestimony;
 import io.twinlog.core.cluster.messages.DiskTestimony.Trust;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -57,17 +58,19 @@ final class DiskWaits {
     String describe() {
         String known = others(Trust.OLD, "old copies") + others(Trust.FORKED, "forked from the cluster's history");
         List<String> awaited = awaited();
+        String obstacle = Era.obstacle(peers);
+        String clocks = obstacle.isEmpty() ? "" : ". But " + obstacle;
         if (awaited.isEmpty()) {
-            return known;
+            return waitsForOldDisks()
+                    ? known + ". If half of the disks or more are old, their nodes need --disk-restored" + clocks
+                    : known;
         }
         String waiting = bySeat.entrySet().stream()
                 .filter(seat -> !seat.getValue().awaited().isEmpty())
                 .map(Map.Entry::getKey)
                 .collect(Collectors.joining(", "));
         String seats = String.join(", ", awaited);
-        String clocks = Era.obstacle(peers);
-        String command = "twinlog seats lost " + String.join(" ", awaited) + (clocks.isEmpty() ? "" : ". But " + clocks)
-                + moves(awaited);
+        String command = "twinlog seats lost " + String.join(" ", awaited) + clocks + moves(awaited);
         if (bySeat.values().stream().anyMatch(testimony -> testimony.trust() != Trust.SOUND)) {
             return known + ". " + seats + " may hold commits that the disks of " + waiting
                     + " lack. Bring them back, or give up any such commits with: " + command;
@@ -77,6 +80,12 @@ final class DiskWaits {
                 + " Bringing back " + seats
                 + " ends the wait. So does this command, which loses nothing unless a data folder is an old copy or"
                 + " the wrong one: " + command;
+    }
+
+    /** A node whose own disk is old has said as much already. */
+    private boolean waitsForOldDisks() {
+        return Objects.requireNonNull(bySeat.get(self)).trust() == Trust.SOUND
+                && bySeat.values().stream().anyMatch(testimony -> testimony.trust() == Trust.OLD);
     }
 
     /** A seat that is heard from another address is still answered at the old one. */

@@ -10,6 +10,7 @@ import io.twinlog.core.cluster.membership.Pace;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.Departure;
+import io.twinlog.core.cluster.messages.DiskPhase;
 import io.twinlog.core.cluster.messages.Lineage;
 import io.twinlog.core.cluster.messages.PeerMessage.Beacon;
 import io.twinlog.core.cluster.messages.PeerMessage.WarmUp;
@@ -124,8 +125,13 @@ final class Gossip {
         long now = context.now();
         boolean news = hasNews(standing);
         announced = standing;
-        List<Peer> audience = Stream.concat(
-                        peers.expected().stream(), peers.heard().stream().filter(this::wantsAnswer))
+        List<String> asked =
+                standing.diskPhase() == DiskPhase.CHECKING ? askedBy(context.name(), ownReport.get()) : List.of();
+        List<Peer> audience = Stream.of(
+                        peers.expected().stream(),
+                        peers.heard().stream().filter(this::wantsAnswer),
+                        asked.stream().map(peers::get))
+                .flatMap(some -> some)
                 .distinct()
                 .toList();
         context.sendOftenEnoughFor(audience);
@@ -151,9 +157,19 @@ final class Gossip {
         return next;
     }
 
-    /** A node without a seat is answered for as long as it takes us for one of its cluster's seats. */
+    /** A node without a seat is answered for as long as it takes us for one of its cluster's seats, or asks us. */
     private boolean wantsAnswer(Peer peer) {
-        return peer.report().roster().allSeats().contains(context.name());
+        return peer.report().roster().allSeats().contains(context.name())
+                || askedBy(peer.seat, peer.report()).contains(context.name());
+    }
+
+    /** A disk that waits also asks the seats that only its settings name, since they may never have heard of its node. */
+    private static List<String> askedBy(String seat, Report report) {
+        return report.diskTestimony().awaited().isEmpty()
+                ? List.of()
+                : report.strangers().stream()
+                        .filter(listed -> !listed.equals(seat))
+                        .toList();
     }
 
     private boolean seated(Peer peer) {

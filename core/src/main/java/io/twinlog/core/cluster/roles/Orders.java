@@ -54,8 +54,21 @@ final class Orders {
         added.giveUpAt = context.now() + timeLimit.toNanos();
         noteDiskWait(added);
         pending.put(order.id(), added);
+        noteBounds();
         repeatAt = 0;
         context.requestReview();
+    }
+
+    private void finish(Pending ended, OrderResult result) {
+        pending.remove(ended.order.id());
+        noteBounds();
+        ended.done.accept(result);
+    }
+
+    private void noteBounds() {
+        context.setOrderedEpochAbove(pending.values().stream()
+                .mapToLong(next -> next.order instanceof DeclareLost lost ? lost.epochAbove() : 0)
+                .reduce(0, Math::max));
     }
 
     private void noteDiskWait(Pending next) {
@@ -78,13 +91,14 @@ final class Orders {
     void onServing() {
         for (Pending next : List.copyOf(pending.values())) {
             if (next.endsDiskWait) {
-                pending.remove(next.order.id());
-                next.done.accept(new OrderResult(
-                        true,
-                        "the cluster goes on without those seats, in epoch "
-                                + context.roster().epoch().number()
-                                + ". If they are gone for good, remove or replace them, or the next reboot of a node"
-                                + " waits for them again"));
+                finish(
+                        next,
+                        new OrderResult(
+                                true,
+                                "the cluster goes on without those seats, in epoch "
+                                        + context.roster().epoch().number()
+                                        + ". If they are gone for good, remove or replace them, or the next restart of a node"
+                                        + " waits for them again"));
             }
         }
     }
@@ -94,8 +108,7 @@ final class Orders {
         if (answered != null
                 && reply.finished()
                 && !(answered.endsDiskWait && reply.result().done())) {
-            pending.remove(reply.id());
-            answered.done.accept(reply.result());
+            finish(answered, reply.result());
         } else if (answered != null) {
             answered.obstacle = reply.result().message();
         }
@@ -122,12 +135,13 @@ final class Orders {
                     }
                     toLeader.accept(next.order);
                 } else {
-                    pending.remove(next.order.id());
                     boolean underWay = next.endsDiskWait
                             || (next.order instanceof ChangeSeats
                                     && context.roster().changing());
-                    next.done.accept(new OrderResult(
-                            false, underWay, "not finished in time, and safe to repeat: " + next.obstacle));
+                    finish(
+                            next,
+                            new OrderResult(
+                                    false, underWay, "not finished in time, and safe to repeat: " + next.obstacle));
                 }
             }
         }

@@ -348,6 +348,7 @@ final class SeatedNode implements Participant {
     private void review() {
         context.reviewBegins();
         peers.heard().forEach(Peer::shareRoster);
+        peers.keepMoves();
         disk.review();
         levelRaiser.review();
         stopGuard.review();

@@ -31,6 +31,18 @@ class DeathsTest {
         expectEpochKept(all);
     }
 
+    @Test
+    void nodesThatTrustNoDiskWaitForTheSeatBehindTheFirewallAndKeepTheEpoch() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode walledOff = all.followers().getFirst();
+        ToyNode restarted = all.followers().getLast();
+        reject(all, others(all, List.of(walledOff)), List.of(walledOff), true);
+        restarted.restart();
+        all.world.runFor(5 * SECOND);
+        assertThat(restarted.cluster.status().awaitedSeats()).containsExactly(walledOff.host.name());
+        expectEpochKept(all);
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"ORDINARY", "TRANSPARENT", "ROUTER"})
     void theDeathOfProxiesCausesNoReset(Proxy proxy) {

@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.OrderResult;
+import io.twinlog.core.cluster.disk.Era;
 import io.twinlog.core.port.Coverage;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** When the memory tables are reset, and when they must not be. {@code RestartedDisksTest} covers nodes that trust no disk. */
+/** When the memory tables are reset, and when they must not be. */
 class EpochTest {
-    private final ToyCluster all = new ToyCluster(2, 9).trustDisks().start();
+    private final ToyCluster all = ToyCluster.running(2, 9);
     private final ToyNode leader = all.leader();
     private final List<ToyNode> five = all.followers().subList(0, 5);
     private final List<ToyNode> four = five.subList(0, 4);
@@ -52,8 +56,10 @@ class EpochTest {
         expectEpoch(1);
     }
 
-    @Test
-    void silenceIsNoEvidenceUntilTheSeatsAreDeclaredLost() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void silenceIsNoEvidenceUntilTheSeatsAreDeclaredLost(boolean trustDisks) {
+        restartEachWith(settings -> settings.withTrustDisks(trustDisks));
         four.forEach(node -> node.task.pause());
         five.getLast().restart();
         all.world.runFor(60 * SECOND);
@@ -67,7 +73,8 @@ class EpochTest {
                 .isTrue();
         all.awaitCommits();
         four.forEach(node -> node.task.resume());
-        expectEpoch(2);
+        assertThat(leader.cluster.status().resetCause().equals(Era.CAUSE)).isEqualTo(!trustDisks);
+        expectEpoch(trustDisks ? 2 : leader.epoch());
     }
 
     @Test
@@ -80,21 +87,27 @@ class EpochTest {
         expectEpoch(1);
     }
 
-    @Test
-    void aSettingCanMakeSilenceCount() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSettingCanMakeSilenceCountIfDisksAreTrusted(boolean trustDisks) {
         ClusterSettings.Loss silenceOnly = new ClusterSettings.Loss(Duration.ofSeconds(30));
-        for (ToyNode node : all.nodes) {
-            node.settings = node.settings.with(silenceOnly);
-            node.restart();
-            all.awaitReady(all.nodes);
-        }
+        restartEachWith(settings -> settings.with(silenceOnly).withTrustDisks(trustDisks));
         ToyNode restarted = five.getLast();
         four.forEach(node -> node.host.setPowered(false));
         restarted.restart();
         all.world.runFor(28 * SECOND);
         assertThat(restarted.epoch()).isEqualTo(1);
         all.world.runFor(5 * SECOND);
-        assertThat(restarted.epoch()).isEqualTo(2);
+        assertThat(restarted.epoch()).isEqualTo(trustDisks ? 2 : 1);
+        assertThat(restarted.cluster.status().awaitedSeats()).hasSize(trustDisks ? 0 : 4);
+    }
+
+    private void restartEachWith(UnaryOperator<ClusterSettings> change) {
+        for (ToyNode node : all.nodes) {
+            node.settings = change.apply(node.settings);
+            node.restart();
+            all.awaitReady(all.nodes);
+        }
     }
 
     private void expectEpoch(long epoch) {

@@ -123,6 +123,66 @@ class SeatOrdersTest {
     }
 
     @Test
+    void oneOrderAfterAnotherEndsTheWaitForTwoSeatsThatHaveMoved() {
+        ToyCluster all = ToyCluster.running(1, 5);
+        ToyNode first = all.nodes.getFirst();
+        List<Seat> before = ToyCluster.seats(all.nodes);
+        all.nodes.forEach(ToyNode::cutPower);
+        List<Seat> moved = List.of(moveWithItsDisks(all, 3, before), moveWithItsDisks(all, 4, before));
+        all.nodes.forEach(ToyNode::start);
+        all.world.runFor(5 * SECOND);
+
+        moved.forEach(seat -> replace(all, first, seat));
+
+        all.awaitReady(all.nodes.subList(0, 3));
+    }
+
+    @Test
+    void aMoveAndThenADeclarationEndTheWaitForAMovedSeatAndADeadOne() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode first = all.nodes.getFirst();
+        all.nodes.subList(1, 3).forEach(ToyNode::cutPower);
+        Seat moved = moveWithItsDisks(all, 1, ToyCluster.seats(all.nodes));
+        all.nodes.get(1).start();
+        all.world.runFor(5 * SECOND);
+        assertThat(replace(all, first, moved).message()).endsWith("twinlog seats lost n3");
+        all.world.runFor(5 * SECOND);
+
+        OrderResult result = all.order(done -> first.cluster.declareLost(List.of("n3"), done), first);
+
+        assertThat(result.done()).as(result.message()).isTrue();
+        all.world.runFor(5 * SECOND);
+        all.expectAgreement(all.nodes.subList(0, 2));
+        assertThat(replace(all, first, moved).done()).isTrue();
+    }
+
+    /** The new node is not started. */
+    private static Seat moveWithItsDisks(ToyCluster all, int index, List<Seat> before) {
+        String name = before.get(index).name();
+        ToyNode moved = new ToyNode(all, "new-" + name);
+        ToyNode old = all.nodes.set(index, moved);
+        moved.logDisk.restore(old.logDisk.image());
+        moved.tableDisk.restore(old.tableDisk.image());
+        Seat seat = new Seat(name, moved.host.address());
+        moved.settings = ClusterSettings.defaults(name, with(seat, before));
+        return seat;
+    }
+
+    private static OrderResult replace(ToyCluster all, ToyNode asked, Seat moved) {
+        List<Seat> seats = with(moved, asked.cluster.seats());
+        List<String> names = Seat.names(seats);
+        List<String> staying =
+                names.stream().filter(name -> !name.equals(moved.name())).toList();
+        return all.order(done -> asked.cluster.changeSeats(names, seats, staying, done), asked);
+    }
+
+    private static List<Seat> with(Seat moved, List<Seat> seats) {
+        return seats.stream()
+                .map(seat -> seat.name().equals(moved.name()) ? moved : seat)
+                .toList();
+    }
+
+    @Test
     void aDeclarationThatIsNotEnoughSaysWhatIsStillAwaited() {
         ToyCluster all = ToyCluster.running(1, 5);
         ToyNode left = all.nodes.getFirst();

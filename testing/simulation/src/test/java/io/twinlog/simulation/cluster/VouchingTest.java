@@ -241,21 +241,27 @@ class VouchingTest {
         assertThat(stale.cluster.status().disk().leader()).isNull();
     }
 
-    @Test
-    void aFounderThatServedAloneGivesWayToTheClusterThatGrew() {
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aFounderThatServedAloneGivesWayToTheClusterThatGrew(boolean trustDisks) {
         ToyCluster all = ToyCluster.running(1, 1);
         ToyNode founder = all.nodes.getFirst();
         Ledger ofTheMajority = startFounderFromBeforeTheGrowth(all);
         all.quiet = true;
         all.world.runFor(SECOND);
         all.ledger = ofTheMajority;
-        all.trustDisks();
+        all.nodes.forEach(node -> node.settings = node.settings.withTrustDisks(trustDisks));
 
         all.nodes.subList(1, 3).forEach(ToyNode::start);
         assertThatThrownBy(() -> all.world.runFor(5 * SECOND)).hasStackTraceContaining("before the cluster grew");
         founder.kill();
         all.quiet = false;
-        all.expectAgreement(all.nodes.subList(1, 3));
+        if (trustDisks) {
+            all.expectAgreement(all.nodes.subList(1, 3));
+        } else {
+            all.world.runFor(5 * SECOND);
+            assertThat(all.nodes.getLast().cluster.status().awaitedSeats()).containsExactly("n1");
+        }
         founder.start();
 
         all.expectAgreement(all.nodes);
