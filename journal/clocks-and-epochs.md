@@ -15,7 +15,8 @@ Two nodes whose clocks say t and t + d cannot tell which is right. If the first 
 | The slower | The same bug, with a clock that is behind |
 | Keep the highest epoch in `/dev/shm` | It helps until every machine has rebooted, and stays |
 | Wait if any two clocks differ | One wrong clock of nine would hold up a repair, though the middle one is then right |
-| Wait unless a majority is within 5 s, or the operator names an epoch | Chosen |
+| Wait unless most of those that answer are within 5 s | [Two slow clocks of five](bugs/a-minority-of-clocks-numbers-an-era.md) lowered the epoch |
+| Wait unless a majority of all seats is within 5 s, or the operator names an epoch | Chosen |
 
 Two eras with a reboot of every machine between them are more than 5 s apart, and clocks that are kept by NTP are far closer.
 

@@ -45,8 +45,9 @@ A planned stop now also waits until the disks that stay are confirmed. A node ca
 A disk takes part once a majority has noted its boot, no seat in reach has exposed it, and every seat that it hears has the flag. No era begins, so no credentials are held.
 One answering seat without the flag makes all of them strict, since that seat would count the others' disks as witnesses.
 
-`--disk-restored` is for one start, and a verdict of the count ends with the machine's memory. By default that is harmless, since the next start is in doubt anyway. With the flag, a restored disk would have counted after one more reboot.
+`--disk-restored` is for one start, and a verdict of the count ends with the machine's memory. With the flag, a restored disk would have counted after one more reboot.
 So a barred disk stores a mark in its log store, and a marked disk is never taken on trust. The mark goes when the disk is confirmed or rebuilt.
+We guessed that the default needed no such mark, [and were wrong](bugs/a-reboot-forgets-that-a-folder-was-restored.md).
 
 ## Cost
 
@@ -61,6 +62,7 @@ The [guarantees](../docs/guarantees.md#assumptions) assume that none of these ha
 A majority with a paused member is up and intact, and must commit. The proof does not cover a *stopped* node that goes back with its `/dev/shm`, although we had claimed so: its twin is a restart, and a restart can be made to wait.
 
 **Every seat goes back together.** In the twin, all machines lost power at the moment of the snapshots. That cluster must come back by itself, with its tokens. So the later commits go, revoked tokens return, and epochs may repeat.
+A seat that has been down since then need not go back, as it is there already.
 This needs every seat that the old folders and the present settings name. "Every node in reach" is too wide, since one named seat that is absent makes the rest wait. A founder from [before the cluster grew](bugs/h10-folder-from-before-the-cluster-grew.md), with its old settings, is the case of one seat.
 
 **A disk cuts the synced end off a log of 0.4.0.** That release kept no synced mark of the log's end. In the twin, the record was never synced and the power failed. The folders [are equal byte for byte](bugs/h8-bad-bit-passes-for-a-torn-tail.md).

@@ -360,3 +360,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Nodes kept credentials that came from wrong rows](credentials-outlive-their-wrong-rows.md) | Fixed |
 | [`mayLoseOne` became true just before a damaged disk gave up its vote](a-damaged-disk-counts-as-spare.md) | Fixed |
 | [With a full schema, no restarted node took tokens](a-full-schema-keeps-nodes-unready.md) | Fixed |
+| [A reboot made restored folders pass for current](a-reboot-forgets-that-a-folder-was-restored.md) | Fixed |
+| [Two slow clocks of five lowered the epoch](a-minority-of-clocks-numbers-an-era.md) | Fixed |
+| [The commands that the status named did not end a wait for two seats](a-wait-for-a-moved-seat-and-another.md) | Fixed |
+| [A listed seat was awaited, but never asked](a-listed-seat-is-awaited-but-never-asked.md) | Fixed |
