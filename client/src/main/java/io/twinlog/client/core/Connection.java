@@ -181,10 +181,9 @@ final class Connection implements Link.Listener {
 
     /** Even a busy connection pings now and then, because the answer brings the disk log's position. */
     void pingIfDue(long now, boolean waiting) {
-        long quiet = waiting
-                ? Timing.PING_WHEN_WAITING + timing.crowdDelay() / 4
-                : watches > 0 ? Timing.PING_WHEN_WATCHING : Timing.PING_ALWAYS;
-        boolean due = now - lastHeard >= quiet || now - lastPinged >= Timing.PING_ALWAYS;
+        long always = Timing.PING_ALWAYS + 2 * timing.crowdDelay();
+        long quiet = waiting ? Timing.PING_WHEN_WAITING : watches > 0 ? Timing.PING_WHEN_WATCHING : always;
+        boolean due = now - lastHeard >= quiet + timing.crowdDelay() / 2 || now - lastPinged >= always;
         if (!pingUnanswered && (due || (wantsClock && clock.isKnown()))) {
             wantsClock = false;
             clock.onAsked(now);
@@ -209,7 +208,7 @@ final class Connection implements Link.Listener {
 
     /** Whether a new connection would do better. */
     boolean isHopeless(long now) {
-        return silence(now) >= (!welcomed && link.mayBeQueued() ? Timing.GIVE_UP_HANDSHAKE : Timing.GIVE_UP);
+        return silence(now) >= (!welcomed && link.mayBeQueued() ? Timing.GIVE_UP_HANDSHAKE : Timing.GIVE_UP + 3 * timing.crowdDelay());
     }
 
     boolean isWell(long now) {

@@ -79,12 +79,7 @@ final class Locator {
             return;
         }
         if (searchingSince == Timing.NEVER) {
-            searchingSince = now;
-            widenAt = now;
-            postponeDetour(now);
-            if (standby != null && standby.node() != null) {
-                nextNode = Math.max(0, nodes.all().indexOf(standby.node()));
-            }
+            beginSearch(now);
         }
         followHint(now);
         if (now >= widenAt) {
@@ -93,6 +88,19 @@ final class Locator {
         if (now >= detourAt && isNamedOutOfReach(now)) {
             postponeDetour(now);
             nodes.openDetour(now);
+        }
+    }
+
+    private void beginSearch(long now) {
+        searchingSince = now;
+        widenAt = now;
+        postponeDetour(now);
+        Node successor = standby == null ? null : standby.node();
+        if (successor != null && successor.connection != manager) {
+            nextNode = Math.max(0, nodes.all().indexOf(successor));
+        } else if (manager != null) {
+            // A new lock manager is slow at first, and a crowd's handshakes would only add to that.
+            widenAt += timing.jitter(3 * timing.crowdDelay());
         }
     }
 

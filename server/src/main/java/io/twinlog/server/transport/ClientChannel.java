@@ -74,6 +74,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
     }
 
     private void deliver(Session to, ByteBuf bytes) {
+        post.onRead();
         post.thread().guard(() -> to.receive(bytes.nioBuffer()));
         bytes.release();
     }
