@@ -107,7 +107,7 @@ class FailoverTest extends ScriptedTest {
         assertThat(cluster.outcome(result).version().position()).isEqualTo(2);
         cluster.pass(15_000);
         assertThat(cluster.calls).isEmpty();
-        assertThat(cluster.links).extracting(link -> link.address).containsExactly(A, B);
+        assertThat(cluster.links).extracting(link -> link.address).containsExactly(A, B, C);
     }
 
     @Test

@@ -16,6 +16,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Counts the connections and pings that a failure costs the nodes. */
 class ReconnectTest extends ScriptedTest {
+    private static final List<String> FIVE_SEATS = List.of(A, B, C, "d:1", "e:1");
+
     private Twinlog oneOfACrowd() {
         Twinlog db = cluster.connect();
         cluster.links.forEach(link -> link.reply(new Reply.ClientCount(5000)));
@@ -26,27 +28,29 @@ class ReconnectTest extends ScriptedTest {
     }
 
     @ParameterizedTest
-    @CsvSource({A + "," + B, B + "," + C, C + "," + A})
-    void aClientStaysConnectedToTheNextSeatInLine(String manager, String successor) {
+    @CsvSource({"a:1, b:1, c:1", "c:1, d:1, e:1", "d:1, e:1, a:1"})
+    void aClientStaysConnectedToTheNextSeatsInLine(String manager, String first, String second) {
+        cluster.seats = FIVE_SEATS;
         cluster.elect(manager);
         cluster.connect();
         cluster.pass(20_000);
         cluster.dialled.clear();
         cluster.pass(100_000);
-        assertThat(cluster.links).extracting(link -> link.address).containsExactlyInAnyOrder(manager, successor);
+        assertThat(cluster.links).extracting(link -> link.address).containsExactlyInAnyOrder(manager, first, second);
         assertThat(cluster.dialled).isEmpty();
     }
 
     @Test
     void aDeadSeatIsPassedOverUntilItIsBack() {
+        cluster.seats = FIVE_SEATS;
         cluster.dead.add(B);
         cluster.connect();
         cluster.pass(120_000);
-        assertThat(cluster.links).extracting(link -> link.address).containsExactly(A, C);
+        assertThat(cluster.links).extracting(link -> link.address).containsExactlyInAnyOrder(A, C, "d:1");
         assertThat(Collections.frequency(cluster.dialled, B)).isLessThan(15);
         cluster.dead.clear();
         cluster.pass(60_000);
-        assertThat(cluster.links).extracting(link -> link.address).containsExactly(A, B);
+        assertThat(cluster.links).extracting(link -> link.address).containsExactlyInAnyOrder(A, B, C);
     }
 
     @Test
@@ -64,17 +68,18 @@ class ReconnectTest extends ScriptedTest {
 
     @Test
     void aCrowdPingsLittleAndDialsOnlyTheWinnerWhenTheLockManagerFreezes() {
+        cluster.seats = FIVE_SEATS;
         var unused = write(oneOfACrowd());
         cluster.nextCall();
         cluster.pass(1000);
         assertThat(cluster.pings).isBetween(1, 5);
         cluster.frozen.add(A);
         cluster.pass(800);
-        cluster.elect(C);
+        cluster.elect("e:1");
         long elected = cluster.millis();
-        assertThat(cluster.nextCall().node()).isEqualTo(C);
+        assertThat(cluster.nextCall().node()).isEqualTo("e:1");
         assertThat(cluster.millis() - elected).isLessThan(3);
-        assertThat(cluster.dialled).containsExactly(C);
+        assertThat(cluster.dialled).containsExactly("e:1");
     }
 
     @Test

@@ -62,6 +62,7 @@ final class ScriptedCluster implements Driver {
     /** While set, listeners' tasks collect here, as if the listener were blocked. */
     List<Runnable> blockedListeners;
 
+    List<String> seats = List.of(A, B, C);
     Schema schema = Schema.EMPTY;
     String token = "";
     long epoch = 1;
@@ -231,8 +232,7 @@ final class ScriptedCluster implements Driver {
                         "node %s speaks protocol versions %d to %d, and the client %d to %d"
                                 .formatted(address, version, version, hello.lowestVersion(), hello.highestVersion())));
             } else if (hello.token().equals(token)) {
-                reply(new Reply.Welcome(
-                        version, ofAnotherCluster.contains(address) ? 8 : 7, address, List.of(A, B, C)));
+                reply(new Reply.Welcome(version, ofAnotherCluster.contains(address) ? 8 : 7, address, seats));
                 tellTime();
                 reply(new Reply.SchemaChanged(schema));
             } else {

@@ -208,7 +208,10 @@ final class Connection implements Link.Listener {
 
     /** Whether a new connection would do better. */
     boolean isHopeless(long now) {
-        return silence(now) >= (!welcomed && link.mayBeQueued() ? Timing.GIVE_UP_HANDSHAKE : Timing.GIVE_UP + 3 * timing.crowdDelay());
+        return silence(now)
+                >= (!welcomed && link.mayBeQueued()
+                        ? Timing.GIVE_UP_HANDSHAKE
+                        : Timing.GIVE_UP + 3 * timing.crowdDelay());
     }
 
     boolean isWell(long now) {

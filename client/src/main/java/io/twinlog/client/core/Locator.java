@@ -95,7 +95,7 @@ final class Locator {
         searchingSince = now;
         widenAt = now;
         postponeDetour(now);
-        Node successor = standby == null ? null : standby.node();
+        Node successor = standby == null ? null : standby.first();
         if (successor != null && successor.connection != manager) {
             nextNode = Math.max(0, nodes.all().indexOf(successor));
         } else if (manager != null) {

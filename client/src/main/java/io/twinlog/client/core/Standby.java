@@ -7,15 +7,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a connection to the seat that will most likely succeed the lock manager, so that a failover needs no handshake. Seats
+ * Keeps connections to the seats that will most likely succeed the lock manager, so that a failover needs no handshake. Seats
  * stand for election in the order of their names, which is also the order in which a welcome lists them.
  */
 final class Standby {
+    /** The first in line loses the election if it is slow at that moment, or lacks the last entry. */
+    private static final int SUCCESSORS = 2;
+
     private final Nodes nodes;
     private final Timing timing;
     private @Nullable Connection manager;
-    private @Nullable Node node;
-    /** That node, and the failed seats ahead of it, which may be coming back. */
+    private List<Node> successors = List.of();
+    /** Those, and the failed seats ahead of them, which may be coming back. */
     private final List<Node> dialled = new ArrayList<>();
 
     private long pause;
@@ -27,8 +30,8 @@ final class Standby {
     }
 
     @Nullable
-    Node node() {
-        return node;
+    Node first() {
+        return successors.isEmpty() ? null : successors.get(0);
     }
 
     boolean keeps(Node seat) {
@@ -40,24 +43,28 @@ final class Standby {
         if (current == manager && now < reviewAt) {
             return;
         }
-        Node chosen = current == manager ? connectToFirstInLine(current.node) : null;
-        boolean changed = current != manager || chosen != node;
+        List<Node> chosen = current == manager ? connectToFirstInLine(current.node) : List.of();
+        boolean changed = current != manager || !chosen.equals(successors);
         pause = changed ? Timing.FIRST_STANDBY_REVIEW : Math.min(2 * pause, Timing.LONGEST_STANDBY_REVIEW);
         reviewAt = now + timing.jitter(pause + 8 * timing.crowdDelay());
         manager = current;
-        node = chosen;
+        successors = chosen;
     }
 
     /** A seat that has failed is dialled too, but counts only once it has welcomed this client. */
-    private @Nullable Node connectToFirstInLine(Node leader) {
+    private List<Node> connectToFirstInLine(Node leader) {
+        List<Node> chosen = new ArrayList<>();
         dialled.clear();
         for (Node seat : lineAfter(leader)) {
+            if (chosen.size() == SUCCESSORS) {
+                break;
+            }
             dialled.add(seat);
             if (nodes.connectIfRested(seat, timing.now()) != null && seat.problem == null) {
-                return seat;
+                chosen.add(seat);
             }
         }
-        return null;
+        return chosen;
     }
 
     private List<Node> lineAfter(Node leader) {

@@ -68,7 +68,7 @@ final class SocketLink implements Link {
                                 fail(Objects.requireNonNullElse(failure.getCause(), failure));
                             }
                         },
-                        loop::execute);
+                        task -> loop.execute(() -> loop.openInTurn(task)));
     }
 
     private void open(InetSocketAddress address) {

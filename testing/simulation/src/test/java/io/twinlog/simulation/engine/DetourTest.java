@@ -83,10 +83,10 @@ class DetourTest extends EngineScenario {
 
         assertThat(process().openSockets())
                 .extracting(socket -> socket.peerName())
-                .hasSize(2)
+                .hasSize(3)
                 .containsOnlyOnce(manager.name());
         assertThat(status(manager).connections())
-                .as("the other is a standby, and no detour")
+                .as("the others are standbys, and no detours")
                 .isEqualTo(1);
         await(incrementWithinASecond(db));
     }
