@@ -4,6 +4,7 @@ import io.twinlog.client.core.Names;
 import io.twinlog.client.core.Statement;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Fingerprint;
+import io.twinlog.protocol.KeptResults;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Results;
 import io.twinlog.protocol.Schema;
@@ -128,6 +129,13 @@ public final class Result {
      */
     public Table table(int id) {
         return names.table(id);
+    }
+
+    /** @throws IllegalStateException if reading any of its rows would, which only befalls an answer that was lost for a time */
+    public void checkReadable() {
+        if (names.isLate()) {
+            KeptResults.tablesToName(steps()).forEach(names::table);
+        }
     }
 
     /** The same results, which do not keep their program in memory. */

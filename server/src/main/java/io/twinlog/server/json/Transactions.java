@@ -178,7 +178,7 @@ public final class Transactions {
                 case LOCAL -> view.reads().runAsync(program, request.arguments());
                 case STALE -> view.staleReads().runAsync(program, request.arguments());
             };
-            return result.thenApply(done -> new Answered(program, checkPages(request, done)))
+            return result.thenApply(done -> new Answered(program, checkPages(request, checkReadable(done))))
                     .exceptionallyCompose(error -> retryIfMistyped(error, terms, typedByRevision));
         }
 
@@ -196,6 +196,17 @@ public final class Transactions {
                 }
                 return again();
             });
+        }
+    }
+
+    /** Once the answer is being written, it is too late for an error. */
+    private static Result checkReadable(Result result) {
+        try {
+            result.checkReadable();
+            return result;
+        } catch (IllegalStateException unreadable) {
+            throw ErrorCode.UNKNOWN_OUTCOME.failure("it committed at version " + result.version()
+                    + ", but its table changed while the answer was lost, and no node has told how it was");
         }
     }
 
