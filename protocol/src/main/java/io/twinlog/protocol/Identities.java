@@ -47,6 +47,11 @@ public record Identities(
         return table != null && table.revision().compareTo(version) <= 0;
     }
 
+    /** Whether every drop after this version is known to have left a tombstone. Revisions and tombstones begin together. */
+    public boolean recordsDropsAfter(Version version) {
+        return tables.keySet().stream().anyMatch(id -> isUnchangedSince(id, version));
+    }
+
     /** What an edit carries that creates these tables, which may be none. */
     public Identities ofEditCreating(List<Table> created) {
         Map<Integer, TableIdentity> made = new TreeMap<>();

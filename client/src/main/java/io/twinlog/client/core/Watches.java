@@ -6,6 +6,7 @@ import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.WatchTarget;
 import io.twinlog.protocol.wire.ReplyCodec;
@@ -340,7 +341,11 @@ public final class Watches {
             stop(watch);
             start(watch, timing.now());
         } else if (ended.why() == Reply.WatchEnd.RESET) {
-            skipTo(watch, new Version(at.epoch(), 0), watch.listener::onReset);
+            Consumer<Version> tell = watch.listener::onReset;
+            skipTo(
+                    watch,
+                    new Version(at.epoch(), 0),
+                    mayHaveMovedToDisk(watch) ? tell.andThen(watch.listener::onGap) : tell);
         } else {
             skipTo(watch, at, watch.listener::onGap);
         }
@@ -350,6 +355,18 @@ public final class Watches {
     private static boolean mayHaveMissedADrop(Subscription watch, long newEpoch) {
         HistoryId known = Objects.requireNonNull(watch.connection).schema().history();
         return !known.equals(HistoryId.UNKNOWN) && Math.max(known.epoch(), watch.checkedIn) < newEpoch;
+    }
+
+    /** A disk table may have replaced a memory table below level 5, whose reader would take a reset to mean no rows. */
+    private static boolean mayHaveMovedToDisk(Subscription watch) {
+        Schema served = Objects.requireNonNull(watch.connection).schema();
+        Version after = Objects.requireNonNull(watch.after);
+        return watch.target.equals(WatchTarget.UNKNOWN)
+                && after.epoch() > 0
+                && !served.identities().recordsDropsAfter(after)
+                && served.find(watch.table)
+                        .filter(table -> table.definition().storage() == Storage.DISK)
+                        .isPresent();
     }
 
     private static boolean hasLostItsTable(Subscription watch) {

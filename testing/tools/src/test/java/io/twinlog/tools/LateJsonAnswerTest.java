@@ -37,7 +37,8 @@ class LateJsonAnswerTest {
     void aWriteWhoseRowsCannotBeNamedGetsAnErrorWithItsVersion() {
         Twinlog db = cluster.connect();
         Transactions transactions = new Transactions(db, null);
-        cluster.await(db.tables().createAsync(diskTable("t").key("k", INT64).column("n", INT64).build()));
+        cluster.await(db.tables()
+                .createAsync(diskTable("t").key("k", INT64).column("n", INT64).build()));
         cluster.await(transactions.run(INCREMENT));
 
         SimulatedClient process = cluster.clients().getFirst();
