@@ -10,9 +10,9 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [In a storm of transactions, refusals come after their deadlines](f7-a-storm-of-transactions-ends-late.md) | Open |
 | [Under overload, followers fall behind and many calls are refused](f7-overload-pushes-followers-out.md) | Open |
 | [With a thousand clients in one process, calls end late](j8-a-thousand-clients-end-calls-late.md) | Open |
-| [A resumed watch misses a drop that was made below feature level 5](a-drop-below-level-5-is-forgotten.md) | Open |
+| [A resumed watch misses a drop that was made below feature level 5](a-drop-below-level-5-is-forgotten.md) | An assumption |
 | [A committed HTTP write is told "unknown" when its answer has no room](k11-http-answer-without-room.md) | Open |
-| [A late answer's names are not known if no node gives them](s9-late-names-that-no-node-gives.md) | Partly fixed |
+| [A late answer's names are not known if no node gives them](s9-late-names-that-no-node-gives.md) | Fixed |
 | [A seat that missed a change back on 0.4.0 never rejoins after an era](seats-that-changed-back-on-0-4.md) | Open |
 | [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | An assumption |
 | [Two histories shared their terms and revisions](h4-two-histories-share-their-counters.md) | Fixed |
