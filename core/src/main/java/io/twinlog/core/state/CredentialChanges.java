@@ -23,20 +23,24 @@ public final class CredentialChanges {
     private Object latest = new Object();
     private Runnable listener = () -> {};
     private @Nullable RowListener rowListener;
+    private Runnable gapListener = () -> {};
 
     /** The listener runs at each change, before any caller can see a row that was written after it. */
     public void listen(Runnable newListener) {
         listener = newListener;
     }
 
-    public void listenForRows(RowListener newListener) {
+    /** @param onGap runs in its place where a copy or a reset has skipped commits, which may have changed any row */
+    public void listenForRows(RowListener newListener, Runnable onGap) {
         rowListener = newListener;
+        gapListener = onGap;
     }
 
     /** For the tables that replace these. */
     public void passListenerTo(CredentialChanges successor) {
         successor.listener = listener;
         successor.rowListener = rowListener;
+        successor.gapListener = gapListener;
     }
 
     /** Stands for the last change. It equals no other, of this or any other copy of the tables. */
@@ -85,7 +89,12 @@ public final class CredentialChanges {
         }
     }
 
-    void onChange() {
+    void onGap() {
+        onChange();
+        gapListener.run();
+    }
+
+    private void onChange() {
         latest = new Object();
         listener.run();
     }

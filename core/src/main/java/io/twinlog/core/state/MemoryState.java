@@ -142,7 +142,7 @@ public final class MemoryState {
 
     void startAt(Gate.Shut shut, Cut start) {
         // Nothing says what became of the credentials before this cut.
-        credentialChanges.onChange();
+        credentialChanges.onGap();
         committed = new Cut(
                 start.position(), start.publishedDiskIndex(), start.schema().in(history));
         pastTables.startAt(start.position());

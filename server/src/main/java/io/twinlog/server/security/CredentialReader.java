@@ -103,7 +103,7 @@ public final class CredentialReader {
         found = new CredentialRows(credentials::shared);
         running.engine().memory().credentialChanges().listen(this::onChange);
         if (isReplica) {
-            running.engine().memory().credentialChanges().listenForRows(this::onRowsAtReplica);
+            running.engine().memory().credentialChanges().listenForRows(this::onRowsAtReplica, this::barUntilRead);
         }
     }
 
