@@ -139,6 +139,9 @@ public final class DiskTrust {
         if (declaredOld && !forked() && !Era.obstacle(peers).isEmpty()) {
             return state + ". It cannot go on yet: " + Era.obstacle(peers) + ", beside --disk-restored";
         }
+        if (declaredOld && !forked()) {
+            return state + ". Too few other disks are current, so the cluster is about to go on from the newest";
+        }
         return state + ". Too few other disks are current to rebuild it. "
                 + (forked()
                         ? "Choose one history with: twinlog recover"
