@@ -98,19 +98,13 @@ public final class Operator {
     }
 
     /**
-     * Changes the seats only if they are still those of the status. A node of 0.4 cannot check that.
+     * Changes the seats only if they are still those of the status.
      *
      * @param gone seats that were to leave and are not there. Each must have left earlier, as when an order is repeated
      * @param staying the seats that the operator did not name
      */
     public CompletableFuture<Ordered> editSeats(
             NodeStatus seen, List<String> gone, Collection<Seat> seats, List<String> staying) {
-        if (seen.features().level() < FeatureLevel.RELEASE_0_5) {
-            if (!gone.isEmpty()) {
-                throw ErrorCode.BAD_REQUEST.failure("there is no seat " + Failure.quote(gone.getFirst()));
-            }
-            return changeSeats(Json.text(Records.json(Map.of("seats", seats))));
-        }
         List<String> from = seen.seats().stream().map(SeatStatus::name).toList();
         Map<String, Object> edit = new HashMap<>(Map.of("from", from, "gone", gone, "seats", seats));
         if (seen.features().level() >= FeatureLevel.RELEASE_0_6) {

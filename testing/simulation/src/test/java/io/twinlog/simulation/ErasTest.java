@@ -1,5 +1,6 @@
 package io.twinlog.simulation;
 
+import io.twinlog.core.port.Coverage;
 import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
@@ -128,7 +129,7 @@ class ErasTest {
         lost.forEach(SimulatedNode::start);
 
         cluster.awaitReady(all);
-        assertThat(cluster.world().trace().counts().keySet()).noneMatch(line -> line.contains("gives up its vote"));
+        assertThat(cluster.world().trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isZero();
         assertThat(all).allMatch(node -> node.logDisk().kept().isEmpty());
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.simulation;
 
+import io.twinlog.core.port.Coverage;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
@@ -175,11 +176,7 @@ class ForksTest {
         assertThat(cluster.nodes())
                 .filteredOn(node -> !node.logDisk().kept().isEmpty())
                 .containsExactlyInAnyOrderElementsOf(losers);
-        int votesGivenUp = cluster.world().trace().counts().entrySet().stream()
-                .filter(line -> line.getKey().contains("gives up its vote"))
-                .mapToInt(Map.Entry::getValue)
-                .sum();
-        assertThat(votesGivenUp).isEqualTo(losers.size());
+        assertThat(cluster.world().trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isEqualTo(losers.size());
         Agreement.checkAtRest(cluster, cluster.nodes());
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.simulation;
 
+import io.twinlog.core.port.Coverage;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
 import static io.twinlog.simulation.Scripts.count;
@@ -31,7 +32,7 @@ class LostLeaderTest {
 
             var order = cluster.await(cluster.declareLost(others.getFirst(), List.of(leader)));
 
-            assertThat(cluster.world().trace().counts().keySet()).noneMatch(line -> line.contains("gives up its vote"));
+            assertThat(cluster.world().trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isZero();
             assertThat(order.done()).as(order.message()).isTrue();
             assertThat(cluster.await(count(db, "a", DISK))).isOne();
         }

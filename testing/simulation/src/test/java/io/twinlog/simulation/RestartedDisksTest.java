@@ -77,6 +77,23 @@ class RestartedDisksTest {
     }
 
     @Test
+    void aNodeThatSawASeatLeaveMakesNobodyWaitForIt() {
+        use(SimulatedCluster.start(1, 5));
+        cluster.await(cluster.changeSeats(majority.getFirst(), majority));
+        cluster.runFor(2 * SECOND);
+        cluster.nodesExcept(majority.subList(0, 1)).forEach(SimulatedNode::kill);
+
+        for (SimulatedNode node : majority.subList(1, 3)) {
+            node.setSettings(new NodeSettings(
+                    ClusterSettings.defaults(node.name(), SimulatedCluster.seats(majority)), EngineSettings.DEFAULT));
+            node.start();
+        }
+
+        cluster.awaitReady(majority);
+        assertThat(read(DISK)).isOne();
+    }
+
+    @Test
     void fiveOfNineThatRestartNeedNoCommand() {
         use(SimulatedCluster.start(1, 9));
         majority.forEach(SimulatedNode::kill);

@@ -1,5 +1,8 @@
 package io.twinlog.core.cluster.disk;
 
+import java.util.HashSet;
+import java.util.Set;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.cluster.DiskMachine;
 import io.twinlog.core.cluster.ForeignFolderException;
 import io.twinlog.core.cluster.Provenance;
@@ -56,6 +59,9 @@ public final class DiskSide {
     private final Stores stores;
     private final Crossing crossing;
     private final Rivals rivals;
+    /** The seats that this process has seen in the cluster while its disk was current. */
+    private final Set<String> seenSeated = new HashSet<>();
+
     private DiskPhase phase = DiskPhase.OPENING;
 
     private @Nullable Identity identity;
@@ -129,15 +135,17 @@ public final class DiskSide {
                 led ? 0 : context.ports.clock().wallMillis(),
                 bounded || (!led && highestEpoch > context.roster().epoch().number()) ? highestEpoch : 0,
                 bounded,
-                !unreadDamage.isEmpty(),
-                true);
+                !unreadDamage.isEmpty());
     }
 
-    /** The listed seats beyond the roster. The other seats' settings may be as old as their folders. */
+    /**
+     * The listed seats beyond the roster. The other seats' settings may be as old as their folders. A list says nothing of a
+     * seat that was removed after the list was read.
+     */
     public List<String> strangers() {
         List<String> seated = peers.seatsNotRemoved();
         return Seat.names(context.settings.seats()).stream()
-                .filter(seat -> !seated.contains(seat))
+                .filter(seat -> !seated.contains(seat) && !seenSeated.contains(seat))
                 .toList();
     }
 
@@ -571,7 +579,8 @@ public final class DiskSide {
             // blank.
             enter(DiskPhase.ORPHANED);
             boolean founder = charter.founders().contains(new Member(context.name(), homeless.diskId()));
-            LOG.info("{} cluster {}", founder ? "Founding" : "Joining", Long.toHexString(charter.clusterId()));
+            Coverage.CLUSTER_JOINED.mark();
+LOG.info("{} cluster {}", founder ? "Founding" : "Joining", Long.toHexString(charter.clusterId()));
             Runnable join = () -> store(homeless.joining(charter), this::open);
             if (!homeless.mayFound() && charter.restoredFrom() != 0) {
                 // The files that it set aside may be later than the backup that this cluster began with.
@@ -635,6 +644,7 @@ public final class DiskSide {
         if (!trust.inDoubt() && running.group.isSettledVoter() && running.group.caughtUp()) {
             stores.discardSetAside();
             context.forgetForeseen();
+            seenSeated.addAll(context.roster().allSeats());
         }
         if (!unreadDamage.isEmpty() && othersCanCommit(running.group.raft.log().configuration())) {
             giveUp("it is damaged: " + unreadDamage);
@@ -669,6 +679,7 @@ public final class DiskSide {
 
     /** The id goes first, with the log, so that a crash half way leaves no voter that has forgotten something. */
     private void giveUp(String reason) {
+Coverage.DISK_VOTE_GIVEN_UP.mark();
         LOG.warn(
                 "This node's disk gives up its vote, sets its files aside and rejoins as a stranger, because {}",
                 reason);

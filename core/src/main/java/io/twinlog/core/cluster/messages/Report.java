@@ -105,7 +105,7 @@ public record Report(
                 DiskTestimony.read(in),
                 in.readVarLong(),
                 in.readString(),
-                Vouching.read(in, head.standing),
+                Vouching.read(in),
                 in.hasRemaining() ? in.readEnum(Departure.values()) : Departure.NONE,
                 in.hasRemaining() && in.readBoolean(),
                 ToldSilence.read(in),

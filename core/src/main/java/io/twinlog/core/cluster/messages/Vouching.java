@@ -6,7 +6,7 @@ import io.twinlog.raft.Position;
 import java.util.List;
 
 /**
- * What a disk's word is worth to others, and what it needs of the leader. It ends a report, where 0.4.0 ignores it.
+ * What a disk's word is worth to others, and what it needs of the leader.
  *
  * @param confirmed whether the disk is known to have forgotten nothing. Only then can it vouch for another.
  * @param speaksForMajority whether the sender leads, and a majority of confirmed disks has stored all that it has committed
@@ -18,7 +18,6 @@ import java.util.List;
  * @param forgottenEpoch the highest epoch that the sender's machine or operator has known, or zero if its roster says as much
  * @param boundsEpochs whether an operator has told the sender the highest epoch that was used
  * @param damaged whether the disk gives up its vote as soon as the others can spare it
- * @param told false if the sender runs release 0.4, and says none of this
  */
 public record Vouching(
         boolean confirmed,
@@ -30,8 +29,7 @@ public record Vouching(
         long wallMillis,
         long forgottenEpoch,
         boolean boundsEpochs,
-        boolean damaged,
-        boolean told) {
+        boolean damaged) {
     private static final int CONFIRMED = 1;
     /** Most reports have no eras and no clock, and full links need every byte. */
     private static final int HAS_MORE = 2;
@@ -62,10 +60,10 @@ public record Vouching(
         }
     }
 
-    /** A node of 0.4.0 does not say. Its doubt is over once it has caught up with a leader. */
-    static Vouching read(ByteSource in, Standing standing) {
+    /** A report of 0.4.0 ends before this. It is read only to refuse its sender by name. */
+    static Vouching read(ByteSource in) {
         if (!in.hasRemaining()) {
-            return new Vouching(standing.diskCaughtUp(), false, false, false, 0, List.of(), 0, 0, false, false, false);
+            return new Vouching(false, false, false, false, 0, List.of(), 0, 0, false, false);
         }
         int flags = in.readByte();
         boolean hasMore = (flags & HAS_MORE) != 0;
@@ -79,7 +77,6 @@ public record Vouching(
                 hasMore ? in.readLong() : 0,
                 (flags & HAS_EPOCH) != 0 ? in.readVarLong() : 0,
                 (flags & BOUNDS_EPOCHS) != 0,
-                (flags & DAMAGED) != 0,
-                true);
+                (flags & DAMAGED) != 0);
     }
 }

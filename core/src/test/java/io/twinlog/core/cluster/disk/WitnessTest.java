@@ -80,7 +80,7 @@ class WitnessTest {
                 new DiskTestimony(1, DiskTestimony.Trust.SOUND, 0, List.of(), List.of()),
                 0,
                 "",
-                new Vouching(true, false, false, false, 0, List.of(), 0, 0, false, false, false),
+                new Vouching(true, false, false, false, 0, List.of(), 0, 0, false, false),
                 Departure.NONE,
                 false,
                 context.pace.silence(),

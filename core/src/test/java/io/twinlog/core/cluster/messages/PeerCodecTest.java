@@ -130,7 +130,7 @@ class PeerCodecTest {
                 new DiskTestimony(9, DiskTestimony.Trust.OLD, 10, List.of("n1"), List.of("n3")),
                 1 << 30,
                 "east-1",
-                new Vouching(true, true, true, true, 11, List.of(POSITION), 12, 13, true, true, true),
+                new Vouching(true, true, true, true, 11, List.of(POSITION), 12, 13, true, true),
                 Departure.CLAIMED,
                 true,
                 5_000_000_000L,

@@ -41,6 +41,9 @@ public final class Operator {
 
     private List<SimulatedNode> seated;
     private List<SimulatedNode> outgoing = List.of();
+    /** The processes that were ready when the last change of seats was ordered, and so know the old seats to be old. */
+    private List<SimulatedNode.Life> readyAtOrder = List.of();
+
     private @Nullable SimulatedNode moving;
     private boolean founded;
     private long highestEpoch = 1;
@@ -246,6 +249,7 @@ public final class Operator {
     }
 
     private void order(List<SimulatedNode> next) {
+        readyAtOrder = seated.stream().filter(SimulatedNode::ready).map(SimulatedNode::life).toList();
         outgoing = seated;
         seated = List.copyOf(next);
         beginSeating();
@@ -278,6 +282,27 @@ public final class Operator {
         old.retainAll(seated);
         moving = null;
         listSeatsInSettings(inService());
+        seated.stream()
+                .filter(node -> node.running() && !readyAtOrder.contains(node.life()))
+                .forEach(node -> correctListIfAwaited(node.life()));
+    }
+
+    /** This process has the old list of seats, and may have missed their removal. Only a restart gives it the new list. */
+    private void correctListIfAwaited(SimulatedNode.Life life) {
+        SimulatedNode node = life.machine();
+        if (!node.running() || !node.life().equals(life)) {
+            return;
+        }
+        if (node.awake()
+                && seated.contains(node)
+                && life.node().cluster().status().awaitedSeats().stream()
+                        .anyMatch(seat -> !inService().contains(cluster.node(seat)))) {
+            world.trace().note("* {} still lists a removed seat", node);
+            node.kill();
+            start(node);
+        } else {
+            world.after(20 * RETRY, () -> correctListIfAwaited(life));
+        }
     }
 
     private void listSeatsInSettings(List<SimulatedNode> nodes) {

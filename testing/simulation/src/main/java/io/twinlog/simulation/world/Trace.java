@@ -1,5 +1,6 @@
 package io.twinlog.simulation.world;
 
+import java.util.HashSet;
 import io.twinlog.core.port.Coverage;
 import java.io.PrintStream;
 import java.util.HashMap;
@@ -24,7 +25,7 @@ public final class Trace {
         Coverage.observe(mark -> Optional.ofNullable(current()).ifPresent(trace -> trace.mark(mark)));
     }
 
-    private final Map<String, Integer> counts = new HashMap<>();
+    private final Set<String> patterns = new HashSet<>();
     private final Map<Enum<?>, Integer> marks = new HashMap<>();
     private final Map<Enum<?>, Runnable> actions = new HashMap<>();
     private final @Nullable PrintStream out;
@@ -69,7 +70,7 @@ public final class Trace {
 
     /** The pattern has a {@code {}} for each argument. */
     public void note(String pattern, @Nullable Object... arguments) {
-        counts.merge(pattern, 1, Integer::sum);
+        patterns.add(pattern);
         listener.accept(speaker, pattern);
         detail(pattern, arguments);
     }
@@ -104,11 +105,6 @@ public final class Trace {
 
     /** For people to read. */
     public Set<String> patterns() {
-        return counts.keySet();
-    }
-
-    /** How often each pattern was logged. */
-    public Map<String, Integer> counts() {
-        return counts;
+        return patterns;
     }
 }

@@ -24,7 +24,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Founding, and disks that are empty, old, damaged or restored. */
 class DisksTest {
-    private static final String GIVES_UP = "gives up its vote";
 
     @Test
     void foundingWaitsForEverySeat() {
@@ -104,7 +103,7 @@ class DisksTest {
         ToyCluster all = new ToyCluster(1, 3);
         ToyNode founder = all.nodes.getFirst();
         all.nodes.forEach(ToyNode::start);
-        all.world.runUntil(() -> all.logged("{} cluster {}") > 0, 5 * SECOND);
+        all.world.runUntil(() -> all.world.trace().count(Coverage.CLUSTER_JOINED) > 0, 5 * SECOND);
         all.isolate(List.of(founder));
         ToyNode replica = all.addReplica("r1");
         all.world.runFor(10 * SECOND);
@@ -123,7 +122,7 @@ class DisksTest {
         ToyCluster all = new ToyCluster(1, 3);
         ToyNode founder = all.nodes.getFirst();
         all.nodes.forEach(ToyNode::start);
-        all.world.runUntil(() -> all.logged("{} cluster {}") > 0, 5 * SECOND);
+        all.world.runUntil(() -> all.world.trace().count(Coverage.CLUSTER_JOINED) > 0, 5 * SECOND);
         all.isolate(List.of(founder));
         all.world.runFor(SECOND);
         assertThat(founder.cluster.status().clusterId()).isNotZero();
@@ -143,7 +142,7 @@ class DisksTest {
                 all.world.dice().pick(all.nodes).restart();
             }
             all.expectAgreement(all.nodes);
-            assertThat(all.logged(GIVES_UP)).isZero();
+            assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isZero();
         }
     }
 
@@ -153,7 +152,7 @@ class DisksTest {
         all.nodes.forEach(ToyNode::start);
         all.world.runFor(100 * MILLISECOND);
         all.nodes.subList(1, 3).forEach(node -> node.logDisk.hang(2 * SECOND, false));
-        assertThat(all.world.runUntil(() -> all.logged("{} cluster {}") == 3, SECOND))
+        assertThat(all.world.runUntil(() -> all.world.trace().count(Coverage.CLUSTER_JOINED) == 3, SECOND))
                 .isTrue();
         ToyNode founder = all.nodes.getFirst();
 
@@ -162,7 +161,7 @@ class DisksTest {
         founder.start();
 
         all.expectAgreement(all.nodes);
-        assertThat(all.logged("{} cluster {}"))
+        assertThat(all.world.trace().count(Coverage.CLUSTER_JOINED))
                 .as("three founded it, and one joined it")
                 .isEqualTo(4);
     }
@@ -187,10 +186,10 @@ class DisksTest {
         node.kill();
         node.wipe();
         node.start();
-        all.await("the source to be rebuilt", () -> all.logged(GIVES_UP) == 1, 30 * SECOND);
+        all.await("the source to be rebuilt", () -> all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP) == 1, 30 * SECOND);
         all.expectAgreement(all.nodes);
         assertThat(all.world.trace().count(Coverage.DISK_COPY_BEGUN)).isEqualTo(3);
-        assertThat(all.logged(GIVES_UP)).isOne();
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isOne();
         assertThat(damaged.tableDisk.isRotten()).isFalse();
     }
 
@@ -270,7 +269,7 @@ class DisksTest {
         node.logDisk.setFull(false);
         node.restart();
         all.expectAgreement(all.nodes);
-        assertThat(all.logged(GIVES_UP)).isZero();
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isZero();
     }
 
     @ParameterizedTest
@@ -285,7 +284,7 @@ class DisksTest {
         disk.setFull(false);
         all.expectAgreement(all.nodes);
         assertThat(all.world.trace().count(Coverage.DISK_REOPENED)).isEqualTo(1);
-        assertThat(all.logged(GIVES_UP)).isZero();
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isZero();
     }
 
     @Test
@@ -297,7 +296,7 @@ class DisksTest {
         all.nodes.forEach(node -> node.logDisk.setFull(false));
         all.expectAgreement(all.nodes);
         assertThat(all.nodes).allMatch(node -> node.epoch() == 1);
-        assertThat(all.logged(GIVES_UP)).isZero();
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isZero();
     }
 
     @Test
@@ -376,7 +375,7 @@ class DisksTest {
         node.logDisk.setFull(false);
         node.tableDisk.setFull(false);
         all.expectAgreement(all.nodes);
-        assertThat(all.logged(GIVES_UP)).isEqualTo(1);
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isEqualTo(1);
     }
 
     @Test
@@ -404,12 +403,12 @@ class DisksTest {
         ToyNode node = all.followers().getFirst();
         Disk full = logIsFull ? node.logDisk : node.tableDisk;
         node.logDisk.corrupt();
-        all.world.runUntil(() -> all.logged(GIVES_UP) > 0, SECOND);
+        all.world.runUntil(() -> all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP) > 0, SECOND);
         full.setFull(true);
         all.world.runFor(SECOND);
         full.setFull(false);
         all.expectAgreement(all.nodes);
-        assertThat(all.logged(GIVES_UP)).isEqualTo(1);
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isEqualTo(1);
     }
 
     @Test
@@ -419,7 +418,7 @@ class DisksTest {
         node.logDisk.corruptAgainOnceEmptied();
         all.world.runFor(SECOND);
         all.expectAgreement(all.nodes);
-        assertThat(all.logged(GIVES_UP)).isEqualTo(1);
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isEqualTo(1);
     }
 
     @Test
@@ -451,7 +450,7 @@ class DisksTest {
                         .done())
                 .isTrue();
         all.expectAgreement(List.of(node, partner));
-        assertThat(all.logged(GIVES_UP)).isZero();
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isZero();
     }
 
     @Test
@@ -465,7 +464,7 @@ class DisksTest {
         node.start();
         all.world.runFor(5 * SECOND);
         assertThat(node.cluster.whyUnavailable()).contains("of another cluster: n2");
-        assertThat(all.logged(GIVES_UP)).isZero();
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isZero();
     }
 
     /** Founds another cluster on the same seats. Returns what puts back each disk of the first. */
@@ -485,7 +484,7 @@ class DisksTest {
         all.leader().tableDisk.corrupt();
         all.world.runFor(SECOND);
         all.expectAgreement(all.nodes);
-        assertThat(all.logged(GIVES_UP)).isEqualTo(1);
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isEqualTo(1);
     }
 
     @Test
@@ -665,7 +664,7 @@ class DisksTest {
         rollBack.run();
         node.start();
         all.expectAgreement(all.nodes);
-        assertThat(all.logged(GIVES_UP)).isEqualTo(1);
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isEqualTo(1);
     }
 
     private static ToyCluster agedCluster() {

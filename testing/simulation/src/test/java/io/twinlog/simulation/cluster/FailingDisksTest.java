@@ -1,5 +1,6 @@
 package io.twinlog.simulation.cluster;
 
+import io.twinlog.core.port.Coverage;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -138,7 +139,7 @@ class FailingDisksTest {
         all.network.heal();
         all.expectAgreement(all.nodes);
         assertThat(node.cluster.status().disk().appliedIndex()).isGreaterThan(entries);
-        assertThat(all.logged("gives up its vote")).isZero();
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isZero();
     }
 
     @ParameterizedTest
@@ -159,7 +160,7 @@ class FailingDisksTest {
             node.restart();
         }
         all.expectAgreement(all.nodes);
-        assertThat(all.logged("gives up its vote")).isPositive();
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isPositive();
         if (!trouble.endsWith("restart")) {
             assertThat(node.tableDisk.kept()).hasSize(1);
         }
@@ -175,7 +176,7 @@ class FailingDisksTest {
         all.nodes.forEach(ToyNode::cutPower);
         all.nodes.forEach(ToyNode::start);
         all.expectAgreement(all.nodes);
-        assertThat(all.logged("gives up its vote")).isPositive();
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isPositive();
         assertThat(node.tableDisk.kept()).hasSize(1);
     }
 

@@ -147,14 +147,6 @@ final class ToyCluster {
         return order(done -> at.cluster.changeSeats(seats(seated), done), at);
     }
 
-    /** How often a line with these words was logged. */
-    int logged(String words) {
-        return world.trace().counts().entrySet().stream()
-                .filter(line -> line.getKey().contains(words))
-                .mapToInt(Map.Entry::getValue)
-                .sum();
-    }
-
     private Stream<ToyNode> leading() {
         return nodes.stream().filter(node -> node.running() && !node.task.paused() && node.cluster.leadership() != 0);
     }

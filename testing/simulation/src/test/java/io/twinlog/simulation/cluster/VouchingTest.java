@@ -137,7 +137,7 @@ class VouchingTest {
         all.nodes.forEach(node -> node.host.setDataPath("moved"));
         all.nodes.forEach(ToyNode::start);
         all.expectAgreement(all.nodes);
-        assertThat(all.logged("gives up its vote")).isZero();
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isZero();
     }
 
     @ParameterizedTest
@@ -266,7 +266,7 @@ class VouchingTest {
 
         all.expectAgreement(all.nodes);
         all.world.runFor(2 * SECOND);
-        assertThat(all.logged("gives up its vote")).isEqualTo(1);
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isEqualTo(1);
         assertThat(founder.logDisk.kept()).hasSize(1);
     }
 
