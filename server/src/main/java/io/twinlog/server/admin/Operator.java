@@ -6,7 +6,6 @@ import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.integrity.VerifyReport;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.admin.AdminActions.Leases;
 import io.twinlog.server.admin.AdminActions.Locks;

@@ -1,6 +1,5 @@
 package io.twinlog.simulation;
 
-import io.twinlog.core.port.Coverage;
 import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
@@ -17,6 +16,7 @@ import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.cluster.EpochBound;
 import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.disk.Era;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import io.twinlog.simulation.checks.Agreement;

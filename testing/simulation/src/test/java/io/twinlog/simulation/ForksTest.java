@@ -1,6 +1,5 @@
 package io.twinlog.simulation;
 
-import io.twinlog.core.port.Coverage;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
@@ -11,12 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ForeignFolderException;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.Lane;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.PeerPort;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;

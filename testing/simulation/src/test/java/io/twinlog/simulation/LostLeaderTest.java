@@ -1,6 +1,5 @@
 package io.twinlog.simulation;
 
-import io.twinlog.core.port.Coverage;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
 import static io.twinlog.simulation.Scripts.count;
@@ -10,6 +9,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.port.Coverage;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,7 +32,8 @@ class LostLeaderTest {
 
             var order = cluster.await(cluster.declareLost(others.getFirst(), List.of(leader)));
 
-            assertThat(cluster.world().trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isZero();
+            assertThat(cluster.world().trace().count(Coverage.DISK_VOTE_GIVEN_UP))
+                    .isZero();
             assertThat(order.done()).as(order.message()).isTrue();
             assertThat(cluster.await(count(db, "a", DISK))).isOne();
         }

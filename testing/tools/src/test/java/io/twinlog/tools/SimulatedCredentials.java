@@ -15,6 +15,7 @@ import java.util.List;
 final class SimulatedCredentials {
     final Credentials known = new Credentials(List.of());
     final CredentialReader reader;
+    private int refreshes;
 
     SimulatedCredentials(World world, Life life) {
         reader = new CredentialReader(
@@ -30,9 +31,15 @@ final class SimulatedCredentials {
         world.after(
                 CredentialReader.REFRESH_MILLIS * MILLISECOND,
                 () -> life.task().deliver(() -> {
+                    refreshes++;
                     reader.refresh();
                     keepRefreshing(world, life);
                 }));
+    }
+
+    /** A measure of time that stands still while the process is paused. */
+    int refreshes() {
+        return refreshes;
     }
 
     boolean takes(String token) {

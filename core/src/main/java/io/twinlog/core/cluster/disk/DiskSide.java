@@ -1,8 +1,5 @@
 package io.twinlog.core.cluster.disk;
 
-import java.util.HashSet;
-import java.util.Set;
-import io.twinlog.core.port.Coverage;
 import io.twinlog.core.cluster.DiskMachine;
 import io.twinlog.core.cluster.ForeignFolderException;
 import io.twinlog.core.cluster.Provenance;
@@ -19,6 +16,7 @@ import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPull;
 import io.twinlog.core.cluster.messages.RaftCodec;
 import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.core.cluster.messages.Vouching;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.WriteBatch;
@@ -31,9 +29,11 @@ import io.twinlog.raft.Position;
 import io.twinlog.raft.Progress;
 import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftLog;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -580,7 +580,7 @@ public final class DiskSide {
             enter(DiskPhase.ORPHANED);
             boolean founder = charter.founders().contains(new Member(context.name(), homeless.diskId()));
             Coverage.CLUSTER_JOINED.mark();
-LOG.info("{} cluster {}", founder ? "Founding" : "Joining", Long.toHexString(charter.clusterId()));
+            LOG.info("{} cluster {}", founder ? "Founding" : "Joining", Long.toHexString(charter.clusterId()));
             Runnable join = () -> store(homeless.joining(charter), this::open);
             if (!homeless.mayFound() && charter.restoredFrom() != 0) {
                 // The files that it set aside may be later than the backup that this cluster began with.
@@ -679,7 +679,7 @@ LOG.info("{} cluster {}", founder ? "Founding" : "Joining", Long.toHexString(cha
 
     /** The id goes first, with the log, so that a crash half way leaves no voter that has forgotten something. */
     private void giveUp(String reason) {
-Coverage.DISK_VOTE_GIVEN_UP.mark();
+        Coverage.DISK_VOTE_GIVEN_UP.mark();
         LOG.warn(
                 "This node's disk gives up its vote, sets its files aside and rejoins as a stranger, because {}",
                 reason);

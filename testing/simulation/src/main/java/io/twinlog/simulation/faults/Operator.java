@@ -249,7 +249,10 @@ public final class Operator {
     }
 
     private void order(List<SimulatedNode> next) {
-        readyAtOrder = seated.stream().filter(SimulatedNode::ready).map(SimulatedNode::life).toList();
+        readyAtOrder = seated.stream()
+                .filter(SimulatedNode::ready)
+                .map(SimulatedNode::life)
+                .toList();
         outgoing = seated;
         seated = List.copyOf(next);
         beginSeating();

@@ -19,6 +19,7 @@ import io.twinlog.simulation.checks.NothingNewEarly;
 import io.twinlog.simulation.faults.Bursts;
 import io.twinlog.simulation.faults.Nemesis;
 import io.twinlog.simulation.faults.Operator;
+import io.twinlog.simulation.faults.Rollbacks;
 import io.twinlog.simulation.faults.Upgrades;
 import io.twinlog.simulation.schema.ExpiringRows;
 import io.twinlog.simulation.schema.KeyedWrites;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One seed: a cluster under load and faults, then healed, then judged. */
@@ -112,17 +114,31 @@ public final class SeededRun {
         return seed % 8 == 1;
     }
 
+    /** Another goes on with a careless operator. */
+    private static boolean hasRollbacks(long seed) {
+        return seed % 8 == 2;
+    }
+
     /** One seed in three runs with {@code --trust-disks}. */
     private static boolean trustsDisks(long seed) {
         return seed % 3 == 2;
     }
 
     public static Verdict run(long seed, Trace trace) {
+        return run(seed, trace, _ -> {});
+    }
+
+    /** @param extra adds load and checks of its own, before any node has started */
+    public static Verdict run(long seed, Trace trace, Consumer<SimulatedCluster> extra) {
         World world = new World(seed, trace);
         SeededRun run = new SeededRun(seed, world);
         Throwable failure = null;
         try (SimulatedCluster _ = run.cluster) {
+            extra.accept(run.cluster);
             run.play();
+            if (hasRollbacks(seed)) {
+                run.rollBack();
+            }
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
             failure = e;
         }
@@ -274,6 +290,16 @@ public final class SeededRun {
         if (!report.passed()) {
             throw new AssertionError("history: " + report.anomalies().getFirst().kind() + "\n" + report);
         }
+        checkAtRest();
+    }
+
+    private void rollBack() {
+        world.trace().note("* a careless operator takes over");
+        new Rollbacks(cluster, dice.fork(), operator).play();
+        checkAtRest();
+    }
+
+    private void checkAtRest() {
         Agreement.checkAtRest(cluster, operator.inService());
         NoFalseAlarm.verifyAtRest(cluster);
     }

@@ -1,9 +1,9 @@
 package io.twinlog.simulation.world;
 
-import java.util.HashSet;
 import io.twinlog.core.port.Coverage;
 import java.io.PrintStream;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;

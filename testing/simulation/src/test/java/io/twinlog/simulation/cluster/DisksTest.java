@@ -186,7 +186,10 @@ class DisksTest {
         node.kill();
         node.wipe();
         node.start();
-        all.await("the source to be rebuilt", () -> all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP) == 1, 30 * SECOND);
+        all.await(
+                "the source to be rebuilt",
+                () -> all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP) == 1,
+                30 * SECOND);
         all.expectAgreement(all.nodes);
         assertThat(all.world.trace().count(Coverage.DISK_COPY_BEGUN)).isEqualTo(3);
         assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isOne();

@@ -1,12 +1,12 @@
 package io.twinlog.simulation.cluster;
 
-import io.twinlog.core.port.Coverage;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.disk.RestoreMark;
+import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.simulation.world.Disk;
 import io.twinlog.simulation.world.DiskStore;

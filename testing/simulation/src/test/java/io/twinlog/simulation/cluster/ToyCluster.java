@@ -12,7 +12,6 @@ import io.twinlog.simulation.world.Trace;
 import io.twinlog.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

@@ -26,6 +26,7 @@ class SeedsTest {
             Coverage.DISK_COPY_SOURCE_FAILED,
             Coverage.DISK_TAIL_REPLACED,
             Coverage.DISK_WRITE_FAILED,
+            Coverage.DISK_VOTE_GIVEN_UP,
             Coverage.LEAD_HANDED_OVER,
             Coverage.SEATS_CHANGE_ENDED,
             SeedCoverage.NODE_UPGRADED,
@@ -33,6 +34,8 @@ class SeedsTest {
             SeedCoverage.MEMORY_TABLES_FULL,
             SeedCoverage.NODE_MOVED,
             SeedCoverage.CLOCKS_DRIFT,
+            SeedCoverage.MOST_DISKS_PUT_BACK,
+            SeedCoverage.LOST_SEAT_RETURNED,
             SeedCoverage.SEATS_DECLARED_LOST);
 
     @Test
@@ -50,8 +53,6 @@ class SeedsTest {
                         .flatMap(verdict -> verdict.marks().stream())
                         .distinct())
                 .containsAll(RARE_PATHS);
-        assertThat(verdicts.stream().flatMap(verdict -> verdict.reached().stream()))
-                .anyMatch(line -> line.contains("gives up its vote"));
     }
 
     @Test
