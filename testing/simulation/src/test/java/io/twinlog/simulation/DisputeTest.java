@@ -8,6 +8,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.core.integrity.VerifyReport;
 import io.twinlog.core.integrity.VerifyReport.Outcome;
 import io.twinlog.core.node.NodeSettings;
@@ -74,11 +75,7 @@ class DisputeTest extends TamperedCluster {
 
     @Test
     void aCopyFromBeforeTheUpgradeIsNoWitnessOfItsOwn() {
-        cluster.close();
-        startWith(settings -> settings.with(SHORT_DISK_LOG).withHighestLevel(FeatureLevel.RELEASE_0_5));
-        SimulatedNode right = cluster.awaitLeader();
-        changeLastDiskRow(seatsExcept(right).getFirst());
-        replaceDisk(seatsExcept(right).getLast());
+        SimulatedNode right = copyAWrongDiskAtLevel4();
         for (SimulatedNode node : cluster.nodes()) {
             node.setSettings(new NodeSettings(
                     node.settings().cluster().withHighestLevel(FeatureLevel.HIGHEST),
@@ -94,6 +91,21 @@ class DisputeTest extends TamperedCluster {
         expectWait(DISK);
         trust(right);
         expectRepair(DISK);
+    }
+
+    @Test
+    @KnownBug(journal = "copies-from-before-level-5", failsWith = "rebuilds of the right seat")
+    void belowLevel5ACopyGivesAWrongRowNoMajority() {
+        SimulatedNode right = copyAWrongDiskAtLevel4();
+        cluster.verify();
+        cluster.runFor(SECOND);
+        assertThat(status(right).divergences()).as("rebuilds of the right seat").isZero();
+    }
+
+    private SimulatedNode copyAWrongDiskAtLevel4() {
+        cluster.close();
+        startWith(settings -> settings.with(SHORT_DISK_LOG).withHighestLevel(FeatureLevel.RELEASE_0_5));
+        return copyAWrongDisk();
     }
 
     @Test
@@ -224,10 +236,15 @@ class DisputeTest extends TamperedCluster {
     }
 
     /** Leaves a wrong seat and its copy against the right seat, which it returns. */
-    private SimulatedNode tieTheDiskTable() {
+    private SimulatedNode copyAWrongDisk() {
         SimulatedNode right = cluster.awaitLeader();
         changeLastDiskRow(seatsExcept(right).getFirst());
         replaceDisk(seatsExcept(right).getLast());
+        return right;
+    }
+
+    private SimulatedNode tieTheDiskTable() {
+        SimulatedNode right = copyAWrongDisk();
         assertThat(cluster.verify().outcome()).isEqualTo(Outcome.DIFFERS);
         return right;
     }

@@ -179,8 +179,12 @@ class DivergenceTest extends TamperedCluster {
                 .allMatch(SimulatedNode::ready);
     }
 
-    @Test
-    void aSecondStartAsRestoredGoesOnFromTheDiskThatNoVerdictTook() {
+    /** Only at the lower level do the old verdicts take the restored disks first. */
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevel.RELEASE_0_5, FeatureLevel.HIGHEST})
+    void aSecondStartAsRestoredGoesOnFromTheDiskThatNoVerdictTook(int level) {
+        cluster.close();
+        startWith(settings -> settings.withHighestLevel(level));
         List<SimulatedNode> restored = restoreAMajorityFromBeforeItsVerdicts();
         restored.forEach(SimulatedNode::kill);
 

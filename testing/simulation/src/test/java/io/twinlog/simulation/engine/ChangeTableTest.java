@@ -138,8 +138,10 @@ class ChangeTableTest extends EngineScenario {
     void aTransactionsReadsHaveAnAddedColumnIfItsVersionHas(String table, boolean locks) {
         await(increment(db, "a", table));
         CompletableFuture<Boolean> goOn = new CompletableFuture<>();
+        int[] attemptsWithLocks = {0};
         var transaction = db.transactAsync(tx -> {
             if (locks) {
+                attemptsWithLocks[0]++;
                 tx.takeLocks();
             }
             tx.put(table, row("b", 1));
@@ -153,6 +155,7 @@ class ChangeTableTest extends EngineScenario {
         boolean cameLater = await(transaction).version().compareTo(await(added)) > 0;
         assertThat(await(transaction).value().toString().contains("tier")).isEqualTo(cameLater);
         assertThat(get(table, "b").getLong("tier")).isEqualTo(7);
+        assertThat(attemptsWithLocks[0]).isEqualTo(locks ? 1 : 0);
     }
 
     @ParameterizedTest
