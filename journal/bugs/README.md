@@ -319,6 +319,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A restored founder overruled the intact majority](restored-founder-overrules-the-majority.md) | Fixed |
 | [Restored founders did not wait for the seats in their settings](restored-founders-ignore-listed-seats.md) | Fixed |
 | [Watches that resumed over large deletes froze node after node](resumed-watches-freeze-a-node.md) | Fixed |
+| [Watches that moved never caught up, and idle ones were costly](w2-watches-never-catch-up.md) | Fixed |
 | [A credential that revoked itself was told that no seat had confirmed](revoke-names-seats-that-obeyed.md) | Fixed |
 | [A move of a seat returned before its node was there](seat-move-returns-too-soon.md) | Fixed |
 | [`seats lost` failed just after a start, and was silent about the credentials](seats-lost-comes-too-early.md) | Fixed |
