@@ -59,6 +59,8 @@ Neither version skipped or repeated a change, or reported a gap. Next, 100 clien
 | 1,000 watches: the wave's p99, ms | 26, 35, 16 | 3, 2, 3 |
 
 On eight cores of a crowded machine, one run of `watch-freeze` at 40,000 a second had a lag p99 of 287 ms before the fault, and a worst lag of 443 ms after it. The wave's own median was 98 ms there.
+On those eight cores, 1,000 watches of the whole table still took the wave's p99 from 6.6 to 22.7 ms, where the aim was at most three times as much. With 100 it was 7.2 ms.
+The watchers' process took 3.2 of the cores. Each of its watches wakes a thread for each batch, and makes its own rows of the shared changes.
 
 ## What failed, and what was not built
 
