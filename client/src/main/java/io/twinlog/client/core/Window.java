@@ -109,6 +109,10 @@ final class Window {
         long flight = now - call.sentAt;
         if (call.ordinal > taken && isSlow(call, flight)) {
             resize(call, flight, now);
+        } else if (call.ordinal > taken && call.deadline - now < call.timeout / 8) {
+            // It was sent too late, and was not stuck. So the next needs more time, and the window must stay shut.
+            lastFlight = Math.max(lastFlight, call.deadline - call.sentAt);
+            onProgress(now);
         }
     }
 
