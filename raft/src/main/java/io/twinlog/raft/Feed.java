@@ -274,7 +274,9 @@ final class Feed {
         bans.values().removeIf(ban -> now > ban.until + tuning.silenceNanos());
         if (!avoids(relay, now)) {
             Ban last = bans.get(relay.member);
-            long nanos = Math.min(last == null ? 4 * waitedNanos : 2 * last.nanos, 16 * tuning.silenceNanos());
+            // Slow relays that came back sooner would hold the log to their pace, at which they look as fit as any.
+            long first = Math.max(4 * waitedNanos, tuning.silenceNanos() / 2);
+            long nanos = Math.min(last == null ? first : 2 * last.nanos, 16 * tuning.silenceNanos());
             bans.put(relay.member, new Ban(now + nanos, nanos));
         }
     }
