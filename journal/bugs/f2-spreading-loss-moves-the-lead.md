@@ -13,3 +13,6 @@
 | The longer wait alone | 0 | 0 | 10 |
 | The recent share alone | Not run | 24 | 56 |
 | **Both** | Not run | 0 | 0 |
+
+With the messages of 0.6.0, the test's seed moved the lead at 900 ms, 6.1 s after the leader's loss began, when six followers were lossy too. A longer fixed wait would only move that tail.
+So the leader now also waits until the number of followers that see stalls has not risen for 2.4 s. A follower whose loss comes and goes can delay a rightful hand-over.

@@ -69,6 +69,8 @@ final class Checkup {
     private long inheritedAt = Peer.NEVER;
 
     private long triedAt = Peer.NEVER;
+    private long lossyFollowers;
+    private long lossSpreadAt = Peer.NEVER;
 
     /** This leader's own measures, each zero unless it is a symptom. */
     private Vitals own = new Vitals(0, 0, 0);
@@ -235,10 +237,15 @@ final class Checkup {
                 .map(at -> (now - at) / pace.slice())
                 .toList();
         // Stalls are few, so followers whose own loss began a little later need time to show it.
-        boolean mayBeSpreading = followers.stream()
+        long lossy = followers.stream()
                 .map(peer -> peer.path.vitals())
-                .anyMatch(vitals -> vitals != null && vitals.stallsPerThousand() > 0);
-        boolean lasting = now - began >= (mayBeSpreading ? 2L : 1L) * (SLICES - 1) * pace.slice()
+                .filter(vitals -> vitals != null && vitals.stallsPerThousand() > 0)
+                .count();
+        lossSpreadAt = lossy > lossyFollowers ? now : lossSpreadAt;
+        lossyFollowers = lossy;
+        long wait = (SLICES - 1) * pace.slice();
+        boolean lasting = now - began >= (lossy > 0 ? 2 : 1) * wait
+                && now - lossSpreadAt >= wait
                 && slices.size() >= LEAST_STALLS
                 && slices.contains(0L)
                 && slices.stream().distinct().count() >= SLICES;
