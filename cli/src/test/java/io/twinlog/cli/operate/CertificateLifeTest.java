@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
@@ -83,13 +84,14 @@ class CertificateLifeTest {
 
     private NodeStatus await(String node, Predicate<NodeStatus> wanted) {
         Operator operator = new Operator(db.onNode(cluster.node(node).seat()));
+        AtomicReference<NodeStatus> last = new AtomicReference<>();
         Waiting.until(
                 () -> operator.status()
-                        .thenApply(wanted::test)
+                        .thenApply(status -> wanted.test(last.updateAndGet(_ -> status)))
                         .exceptionally(_ -> false)
                         .join(),
                 PATIENCE);
-        NodeStatus status = operator.status().join();
+        NodeStatus status = last.get();
         assertThat(status).matches(wanted);
         return status;
     }

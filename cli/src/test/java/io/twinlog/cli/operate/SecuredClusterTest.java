@@ -292,15 +292,11 @@ class SecuredClusterTest {
         String token = Files.readString(tokenFile).strip();
         awaitEveryNode(token, "clients", 200);
         run(new BackupCommand(), "--to " + folder.resolve("cluster/backup") + asRoot());
-        try (Stream<Path> paths = Files.walk(folder.resolve("cluster"))) {
-            String all = paths.filter(Files::isRegularFile)
-                    .map(SecuredClusterTest::content)
-                    .collect(Collectors.joining());
+        String all = content(folder.resolve("cluster"));
             assertThat(all.contains("secretive")).isTrue();
             assertThat(all.contains(token.substring(4, 20))).isFalse();
             assertThat(all.contains(Files.readString(files.rootToken()).substring(4, 20)))
                     .isFalse();
-        }
         for (Path secret :
                 List.of(files.rootToken(), files.rootHash(), tokenFile, files.authorityKey(), files.key("n1"))) {
             assertThat(Files.getPosixFilePermissions(secret)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
@@ -309,6 +305,11 @@ class SecuredClusterTest {
 
     private static String content(Path file) {
         try {
+            if (Files.isDirectory(file)) {
+                try (Stream<Path> inside = Files.list(file)) {
+                    return inside.map(SecuredClusterTest::content).collect(Collectors.joining());
+                }
+            }
             return Files.readString(file, StandardCharsets.ISO_8859_1);
         } catch (IOException deletedByItsNode) {
             return "";
