@@ -99,6 +99,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [The simulator, and whether it has teeth](simulator.md)
 - [Safety rules that no seed pinned](broken-rules.md)
 - [Fault testing on real processes](fault-testing.md)
+- [Running the tests side by side](test-lanes.md)
 - [The final check](final-check.md)
 - [The load driver](load-driver.md)
 - [The workloads, exactly](workloads.md)

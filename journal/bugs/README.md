@@ -368,3 +368,5 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Two slow clocks of five lowered the epoch](a-minority-of-clocks-numbers-an-era.md) | Fixed |
 | [The commands that the status named did not end a wait for two seats](a-wait-for-a-moved-seat-and-another.md) | Fixed |
 | [A listed seat was awaited, but never asked](a-listed-seat-is-awaited-but-never-asked.md) | Fixed |
+| [Slow relays held the log to the pace of their own links](slow-relays-set-the-pace.md) | Fixed |
+| [A full heap left an embedded node's folder locked](a-full-heap-leaves-a-store-locked.md) | Fixed |

@@ -293,10 +293,10 @@ class SecuredClusterTest {
         awaitEveryNode(token, "clients", 200);
         run(new BackupCommand(), "--to " + folder.resolve("cluster/backup") + asRoot());
         String all = content(folder.resolve("cluster"));
-            assertThat(all.contains("secretive")).isTrue();
-            assertThat(all.contains(token.substring(4, 20))).isFalse();
-            assertThat(all.contains(Files.readString(files.rootToken()).substring(4, 20)))
-                    .isFalse();
+        assertThat(all.contains("secretive")).isTrue();
+        assertThat(all.contains(token.substring(4, 20))).isFalse();
+        assertThat(all.contains(Files.readString(files.rootToken()).substring(4, 20)))
+                .isFalse();
         for (Path secret :
                 List.of(files.rootToken(), files.rootHash(), tokenFile, files.authorityKey(), files.key("n1"))) {
             assertThat(Files.getPosixFilePermissions(secret)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
