@@ -39,7 +39,7 @@ final class Revocations implements SimulatedNode.Observer {
 
     private record Revocation(String token, Version version, List<Seat> holders) {}
 
-    private static final class Process {
+    private static final class NodeProcess {
         final SimulatedCredentials credentials;
         final Seat self;
         final Set<String> confirmed = new HashSet<>();
@@ -47,7 +47,7 @@ final class Revocations implements SimulatedNode.Observer {
         boolean servedBeforeRecords;
         List<Object> lastChecked = List.of();
 
-        Process(World world, Life life) {
+        NodeProcess(World world, Life life) {
             credentials = new SimulatedCredentials(world, life);
             self = life.machine().seat();
         }
@@ -57,7 +57,7 @@ final class Revocations implements SimulatedNode.Observer {
     private final Dice dice;
     private final Twinlog db;
     private final Runnable onTakenWhileBehind;
-    private final Map<Life, Process> processes = new LinkedHashMap<>();
+    private final Map<Life, NodeProcess> processes = new LinkedHashMap<>();
     private final List<Revocation> revocations = new ArrayList<>();
 
     private Revocations(SimulatedCluster cluster, Runnable onTakenWhileBehind) {
@@ -121,7 +121,7 @@ final class Revocations implements SimulatedNode.Observer {
 
     @Override
     public void started(Life life) {
-        processes.put(life, new Process(world, life));
+        processes.put(life, new NodeProcess(world, life));
     }
 
     @Override
@@ -131,7 +131,7 @@ final class Revocations implements SimulatedNode.Observer {
 
     @Override
     public void passEnded(Life life) {
-        Process process = processes.get(life);
+        NodeProcess process = processes.get(life);
         if (process == null) {
             return;
         }
@@ -151,7 +151,7 @@ final class Revocations implements SimulatedNode.Observer {
     }
 
     /** The node takes a revoked token. */
-    private void judge(Life life, Process process, Revocation revoked, Version applied) {
+    private void judge(Life life, NodeProcess process, Revocation revoked, Version applied) {
         String fault = "";
         if (process.confirmed.contains(revoked.token)) {
             fault = "after confirming its end";
