@@ -26,6 +26,10 @@ public final class Peer {
     private @Nullable Report report;
     private long firstHeardAt = NEVER;
     private long heardAt = NEVER;
+    /** Of the last beacon, believed or not. A new process at another address cannot answer ours, and so is not. */
+    private String claimedAddress = "";
+
+    private long claimedAt = NEVER;
     private long returnedAt = NEVER;
     private long answeredAfter = NEVER;
     private long disconnectedAt = NEVER;
@@ -54,6 +58,8 @@ public final class Peer {
      * we sent after hearing from that one, which proves it to be the later of the two.
      */
     public boolean take(Beacon next, Report told) {
+        claimedAddress = next.fromAddress();
+        claimedAt = context.now();
         boolean answersUs = next.echoProcess() == context.process.id();
         if (beacon != null && beacon.process() == next.process()) {
             if (next.sentAt() < beacon.sentAt()) {
@@ -170,10 +176,9 @@ public final class Peer {
 
     /** The address that it has lately sent from, if it is answered at another. */
     public Optional<String> otherAddress() {
-        return Optional.ofNullable(beacon)
-                .map(Beacon::fromAddress)
+        return Optional.of(claimedAddress)
                 .filter(own ->
-                        context.now() - heardAt < context.pace.patience() && !own.equals(context.addressOf(seat)));
+                        context.now() - claimedAt < context.pace.patience() && !own.equals(context.addressOf(seat)));
     }
 
     /** Whether its last report still stands. A connection that is made again may lead to another process. */

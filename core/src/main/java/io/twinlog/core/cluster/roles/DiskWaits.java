@@ -63,7 +63,7 @@ final class DiskWaits {
         if (awaited.isEmpty()) {
             return waitsForOldDisks()
                     ? known + ". If half of the disks or more are old, their nodes need --disk-restored" + clocks
-                    : known;
+                    : known + moves(outOfTouch());
         }
         String waiting = bySeat.entrySet().stream()
                 .filter(seat -> !seat.getValue().awaited().isEmpty())
@@ -82,6 +82,13 @@ final class DiskWaits {
                 + " the wrong one: " + command;
     }
 
+    private List<String> outOfTouch() {
+        return peers.seated().stream()
+                .filter(peer -> !peer.inTouch())
+                .map(peer -> peer.seat)
+                .toList();
+    }
+
     /** A node whose own disk is old has said as much already. */
     private boolean waitsForOldDisks() {
         return Objects.requireNonNull(bySeat.get(self)).trust() == Trust.SOUND
@@ -92,8 +99,7 @@ final class DiskWaits {
     private String moves(List<String> awaited) {
         return awaited.stream()
                 .flatMap(seat -> peers.get(seat).otherAddress().map(address -> new Seat(seat, address)).stream())
-                .map(seat -> ". If %1$s has moved, run instead: twinlog seats replace %1$s %2$s"
-                        .formatted(seat.name(), seat))
+                .map(seat -> ". If %1$s has moved, run: twinlog seats replace %1$s %2$s".formatted(seat.name(), seat))
                 .collect(Collectors.joining());
     }
 

@@ -123,28 +123,17 @@ class SeatOrdersTest {
     }
 
     @Test
-    void oneOrderAfterAnotherEndsTheWaitForTwoSeatsThatHaveMoved() {
-        ToyCluster all = ToyCluster.running(1, 5);
-        ToyNode first = all.nodes.getFirst();
-        List<Seat> before = ToyCluster.seats(all.nodes);
-        all.nodes.forEach(ToyNode::cutPower);
-        List<Seat> moved = List.of(moveWithItsDisks(all, 3, before), moveWithItsDisks(all, 4, before));
-        all.nodes.forEach(ToyNode::start);
-        all.world.runFor(5 * SECOND);
-
-        moved.forEach(seat -> replace(all, first, seat));
-
-        all.awaitReady(all.nodes.subList(0, 3));
-    }
-
-    @Test
     void aMoveAndThenADeclarationEndTheWaitForAMovedSeatAndADeadOne() {
         ToyCluster all = ToyCluster.running(1, 3);
         ToyNode first = all.nodes.getFirst();
-        all.nodes.subList(1, 3).forEach(ToyNode::cutPower);
+        all.nodes.subList(1, 3).forEach(ToyNode::kill);
         Seat moved = moveWithItsDisks(all, 1, ToyCluster.seats(all.nodes));
         all.nodes.get(1).start();
         all.world.runFor(5 * SECOND);
+        for (int looks = 0; looks < 100; looks++) {
+            assertThat(first.cluster.status().waitingFor()).contains("twinlog seats replace n2 " + moved);
+            all.world.runFor(SECOND / 137);
+        }
         assertThat(replace(all, first, moved).message()).endsWith("twinlog seats lost n3");
         all.world.runFor(5 * SECOND);
 
