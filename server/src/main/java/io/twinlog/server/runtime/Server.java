@@ -3,6 +3,7 @@ package io.twinlog.server.runtime;
 import io.netty.handler.ssl.SslContext;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.core.cluster.ClusterSettings.Links;
 import io.twinlog.core.node.Node;
 import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.Authenticator;
@@ -107,9 +108,11 @@ public final class Server implements NodeHandle, AutoCloseable {
 
         security = new SecurityWatch(settings);
         PeerAdmission admission = new PeerAdmission(security::rootHashes, security::couldRestart);
-        TcpPeerNetwork peers = own(new TcpPeerNetwork(loop, settings.tls(), admission));
+        NodeSettings nodeSettings = nodeSettings();
+        boolean relays = nodeSettings.cluster().links().directBytesPerSecond() != Links.UNLIMITED;
+        TcpPeerNetwork peers = own(new TcpPeerNetwork(loop, settings.tls(), admission, relays));
         var random = new SplittableRandom(new SecureRandom().nextLong());
-        node = new Node(nodeSettings(), new Ports(clock, random, peers, logStore, tableStore, new JavaHeap()), workers);
+        node = new Node(nodeSettings, new Ports(clock, random, peers, logStore, tableStore, new JavaHeap()), workers);
         own(node);
         own(workers);
         own(loop);
