@@ -5,8 +5,12 @@ public interface LogFlow {
     /** How much more may be proposed without queuing for the links. It may be negative. */
     long roomBytes();
 
-    /** An entry that has reached this size should be proposed at once. */
-    int entryBytes();
+    /**
+     * An entry that has reached this size should be proposed at once.
+     *
+     * @param beatNanos how far apart the proposer would like its entries to be
+     */
+    int entryBytes(long beatNanos);
 
     /** The earliest time at which to propose a smaller one; {@code Long.MAX_VALUE} until another has committed. */
     long nextSmallEntryAt();

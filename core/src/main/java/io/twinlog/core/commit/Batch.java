@@ -38,6 +38,7 @@ public final class Batch {
     private int commits;
     private int answers;
     private long openedNanos;
+    private boolean urgent;
 
     public Batch(int worker, Holder holder) {
         this.worker = worker;
@@ -47,6 +48,7 @@ public final class Batch {
     /** Empties it for another use. */
     public void open(long nowNanos) {
         openedNanos = nowNanos;
+        urgent = false;
         groupsEnd = nextGroup = commits = answers = 0;
         records.truncate(0);
         undo.truncate(0);
@@ -121,6 +123,15 @@ public final class Batch {
 
     public int answers() {
         return answers;
+    }
+
+    /** Its entry should not wait for the next beat. */
+    public void markUrgent() {
+        urgent = true;
+    }
+
+    public boolean isUrgent() {
+        return urgent;
     }
 
     public long openedNanos() {

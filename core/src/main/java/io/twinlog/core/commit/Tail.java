@@ -34,6 +34,7 @@ public final class Tail {
     private final AtomicLong handedBytes = new AtomicLong();
 
     private volatile long wakeAtBytes;
+    private volatile boolean paused;
 
     /** How much more the workers may hand over. */
     private volatile long roomBytes;
@@ -70,6 +71,20 @@ public final class Tail {
         long threshold = wakeAtBytes;
         if (total > threshold && total - weight <= threshold) {
             threads.wakeLoop();
+        }
+    }
+
+    /** From any thread, once there is something that should not wait for the next beat. */
+    public void interruptPause() {
+        if (paused) {
+            threads.wakeLoop();
+        }
+    }
+
+    /** On the loop, before it sleeps: whether anything urgent would be proposed sooner. */
+    public void setPaused(boolean pausing) {
+        if (paused != pausing) {
+            paused = pausing;
         }
     }
 

@@ -25,6 +25,7 @@ public final class LockOwner {
         protected abstract void onReleased(long pauseNanos);
     }
 
+    private final LockTable table;
     private final long age;
     private final long serial;
     private final Runnable onWound;
@@ -50,7 +51,8 @@ public final class LockOwner {
     private final List<Waiters> waiters = new ArrayList<>();
     private volatile boolean released;
 
-    LockOwner(long age, long serial, Runnable onWound) {
+    LockOwner(LockTable table, long age, long serial, Runnable onWound) {
+        this.table = table;
         this.age = age;
         this.serial = serial;
         this.onWound = onWound;
@@ -84,6 +86,7 @@ public final class LockOwner {
             calls.onReleased(0);
         } else {
             waiters.add(calls);
+            table.countWaiters(1);
         }
     }
 
@@ -98,6 +101,7 @@ public final class LockOwner {
                     waiters.stream().mapToInt(calls -> calls.bystanders).sum();
             long pause = Math.min(LONGEST_PAUSE_NANOS, SHORTEST_PAUSE_NANOS + bystanders * PAUSE_PER_BYSTANDER_NANOS);
             waiters.forEach(calls -> calls.onReleased(bystanders == 0 ? 0 : pause));
+            table.countWaiters(-waiters.size());
             waiters.clear();
         }
     }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -57,7 +58,26 @@ public final class LockTable {
     /** What the last search found. It is empty between calls. */
     private final List<Lock> overlapping = new ArrayList<>();
 
+    private final AtomicInteger waiters = new AtomicInteger();
+    private volatile Runnable onContention = () -> {};
+
     private int count;
+
+    /** Whether any call waits for a lock. */
+    public boolean isContended() {
+        return waiters.get() > 0;
+    }
+
+    /** The action runs, on any thread, whenever the table becomes contended. It must not block. */
+    public void whenContended(Runnable action) {
+        onContention = action;
+    }
+
+    void countWaiters(int change) {
+        if (waiters.getAndAdd(change) == 0) {
+            onContention.run();
+        }
+    }
 
     public synchronized int count() {
         return count;
@@ -68,7 +88,7 @@ public final class LockTable {
      * @param onWound told, on any thread, after an older transaction has taken all its locks away. It must not block.
      */
     public LockOwner newOwner(long age, Runnable onWound) {
-        return new LockOwner(age, serials.incrementAndGet(), onWound);
+        return new LockOwner(this, age, serials.incrementAndGet(), onWound);
     }
 
     /** Each row of a long run may have to be checked against thousands of ranges, or of holders of one lock. */

@@ -92,6 +92,10 @@ final class Answers implements Batch.Holder {
     }
 
     private void add(Call call, @Nullable Failure failure) {
+        // A part of an interactive transaction holds locks until its client has had the answer and come back.
+        if (call.session.intake.serial.onCall(batch.openedNanos()) || call.isPart()) {
+            batch.markUrgent();
+        }
         sessions[count] = call.session;
         failures[count] = failure;
         if (failure == null) {
@@ -134,7 +138,12 @@ final class Answers implements Batch.Holder {
     void handTo(Tail tail) {
         worker.place.counters.countReads(unchanged);
         chargeResults(1);
+        // Only the loop can tell whether a disk commit is urgent.
+        boolean wakes = batch.isUrgent() || !diskCommits.isEmpty();
         tail.hand(batch);
+        if (wakes) {
+            tail.interruptPause();
+        }
     }
 
     boolean isEmpty() {
@@ -152,8 +161,11 @@ final class Answers implements Batch.Holder {
     }
 
     private void send() {
+        long now = worker.place.clock.nowNanos();
         for (int i = 0; i < count; i++) {
-            Outbox outbox = Objects.requireNonNull(sessions[i]).outbox;
+            Session session = Objects.requireNonNull(sessions[i]);
+            session.intake.serial.onAnswer(now);
+            Outbox outbox = session.outbox;
             Failure failure = failures[i];
             if (failure != null) {
                 outbox.send(new Reply.Failed(sequences[i], epoch, failure.code(), failure.getMessage()));

@@ -40,6 +40,7 @@ final class Intake {
     private static final long[] NONE = {};
     private static final long NO_PROGRAM = Long.MIN_VALUE;
 
+    final SerialCaller serial = new SerialCaller();
     private final Session session;
     private final Worker worker;
     private final Workplace place;
