@@ -1,9 +1,9 @@
 package io.twinlog.server.runtime;
 
 import io.netty.handler.ssl.SslContext;
+import io.twinlog.core.cluster.ClusterSettings.Links;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.manager.EngineSettings;
-import io.twinlog.core.cluster.ClusterSettings.Links;
 import io.twinlog.core.node.Node;
 import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.Authenticator;
