@@ -95,13 +95,15 @@ public final class Tls {
         return tracked(used.peers().newHandler(allocator), used);
     }
 
+    /** As a client, which shows no certificate. */
     public SslHandler dial(ByteBufAllocator allocator, String host, int port) {
         TlsContexts used = current;
-        return tracked(used.dialer().newHandler(allocator, host, port), used);
+        return tracked(used.asClient().newHandler(allocator, host, port), used);
     }
 
     public SslHandler dialPeer(ByteBufAllocator allocator, String host, int port) {
-        SslHandler handler = dial(allocator, host, port);
+        TlsContexts used = current;
+        SslHandler handler = tracked(used.asPeer().newHandler(allocator, host, port), used);
         SSLParameters parameters = handler.engine().getSSLParameters();
         parameters.setApplicationProtocols(new String[] {PEER_PROTOCOL});
         handler.engine().setSSLParameters(parameters);

@@ -39,7 +39,8 @@ record TlsContexts(
         SslContext peers,
         SslContext clients,
         SslContext http,
-        SslContext dialer,
+        SslContext asPeer,
+        SslContext asClient,
         X509TrustManager trust,
         Instant expires) {
     private static final String PROTOCOL = "TLSv1.3";
@@ -67,18 +68,16 @@ record TlsContexts(
         List<X509Certificate> authorities = certificates(pem.authority, "--tls-ca");
         try {
             X509TrustManager trust = trusting(authorities);
-            SslProvider fastest = fastestFor(chain.getFirst().getPublicKey());
+            // A peer of 0.5.0 comes in among the clients, with a certificate of one of these authorities.
+            SslProvider forClients = fastestFor(Stream.concat(chain.stream(), authorities.stream()));
             return new TlsContexts(
                     pem,
                     build(forSeat(pem, trust).sslProvider(SslProvider.JDK)),
-                    build(forSeat(pem, trust).sslProvider(fastest)),
+                    build(forSeat(pem, trust).sslProvider(forClients)),
                     // HTTP asks for no certificate, or browsers would prompt for one.
-                    build(forServer(pem).sslProvider(fastest)),
-                    build(SslContextBuilder.forClient()
-                            .sslProvider(SslProvider.JDK)
-                            .keyManager(stream(pem.certificate), stream(pem.key))
-                            .trustManager(trust)
-                            .endpointIdentificationAlgorithm("HTTPS")),
+                    build(forServer(pem).sslProvider(fastestFor(Stream.of(chain.getFirst())))),
+                    build(forDialing(trust).keyManager(stream(pem.certificate), stream(pem.key))),
+                    build(forDialing(trust)),
                     trust,
                     expiry(chain, authorities));
         } catch (GeneralSecurityException | IllegalArgumentException e) {
@@ -87,11 +86,22 @@ record TlsContexts(
     }
 
     /** Netty's default is BoringSSL, whose handshake costs a quarter of the JDK's, but which takes only the usual keys. */
-    private static SslProvider fastestFor(PublicKey key) {
-        boolean usual = key instanceof ECPublicKey curve
+    private static SslProvider fastestFor(Stream<X509Certificate> certificates) {
+        boolean usual = certificates.map(X509Certificate::getPublicKey).allMatch(TlsContexts::isUsual);
+        return usual ? SslContext.defaultServerProvider() : SslProvider.JDK;
+    }
+
+    private static boolean isUsual(PublicKey key) {
+        return key instanceof ECPublicKey curve
                 ? curve.getParams().getOrder().bitLength() <= 384
                 : key.getAlgorithm().equals("RSA");
-        return usual ? SslContext.defaultServerProvider() : SslProvider.JDK;
+    }
+
+    private static SslContextBuilder forDialing(X509TrustManager trust) {
+        return SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(trust)
+                .endpointIdentificationAlgorithm("HTTPS");
     }
 
     private static SslContextBuilder forSeat(Pem pem, X509TrustManager trust) {
@@ -156,20 +166,27 @@ record TlsContexts(
 
     /** Shakes hands with itself, so that a wrong key, authority, host name or date is found and named. */
     void checkFor(String host) throws IOException {
-        SslHandler caller = dialer.newHandler(ByteBufAllocator.DEFAULT, host, 0);
-        EmbeddedChannel server = new EmbeddedChannel(peers.newHandler(ByteBufAllocator.DEFAULT));
-        EmbeddedChannel client = new EmbeddedChannel(caller);
+        SslHandler caller = asPeer.newHandler(ByteBufAllocator.DEFAULT, host, 0);
         try {
-            while (carry(client, server) || carry(server, client)) {}
+            handshake(caller, peers.newHandler(ByteBufAllocator.DEFAULT));
         } catch (DecoderException e) {
             throw new IOException(
                     "other nodes would not accept --tls-cert and --tls-key for " + host + ": " + Tls.reason(e), e);
-        } finally {
-            server.releaseOutbound();
-            client.releaseOutbound();
         }
         if (!Tls.isNode(caller.engine().getSession())) {
             throw new IOException("--tls-cert is no node's certificate: its subject lacks OU=" + Tls.NODE_UNIT);
+        }
+    }
+
+    /** Runs both ends in memory. */
+    static void handshake(SslHandler caller, SslHandler called) {
+        EmbeddedChannel server = new EmbeddedChannel(called);
+        EmbeddedChannel client = new EmbeddedChannel(caller);
+        try {
+            while (carry(client, server) || carry(server, client)) {}
+        } finally {
+            server.releaseOutbound();
+            client.releaseOutbound();
         }
     }
 

@@ -130,7 +130,7 @@ class SecuredPortTest {
         assertThat(trusting.reload("127.0.0.1")).isTrue();
 
         EmbeddedChannel leaked =
-                new EmbeddedChannel(tls(theirs, ours).dial(ByteBufAllocator.DEFAULT, "127.0.0.1", node.port));
+                new EmbeddedChannel(tls(theirs, ours).dialPeer(ByteBufAllocator.DEFAULT, "127.0.0.1", node.port));
         while (!accepted.handshakeFuture().isDone()) {
             pass(leaked, host);
             pass(host, leaked);

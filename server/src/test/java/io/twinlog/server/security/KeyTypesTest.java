@@ -1,0 +1,113 @@
+package io.twinlog.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslHandler;
+import io.twinlog.bugs.KnownBug;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.interfaces.EdECKey;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An operator's own authority may use types of key that BoringSSL does not take. */
+class KeyTypesTest {
+    private static final ByteBufAllocator ALLOCATOR = ByteBufAllocator.DEFAULT;
+    private static final X500Name AUTHORITY = new X500Name("CN=authority");
+    private static final String HOST = "db1";
+
+    @TempDir
+    private Path folder;
+
+    @ParameterizedTest
+    @CsvSource({"secp256r1, secp256r1", "Ed25519, secp256r1", "secp256r1, Ed25519", "secp256r1, secp521r1"})
+    void aNodeReachesAnotherAsItsClient(String authorityType, String callerType) throws Exception {
+        KeyPair authority = keys(authorityType);
+        SslHandler caller = node(authority, callerType).dial(ALLOCATOR, HOST, 0);
+
+        assertThat(accepted(caller, authority).handshakeFuture().isSuccess()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"secp256r1", "secp521r1", "Ed25519", "Ed448"})
+    void aPeerOfRelease05IsKnownUnderAnyAuthority(String authorityType) throws Exception {
+        assertOldPeerIsKnown(authorityType, "secp256r1");
+    }
+
+    @Test
+    @KnownBug(journal = "an-old-peer-with-an-unusual-key-is-refused", failsWith = "whether the caller counts as a node")
+    void aPeerOfRelease05IsKnownIfOnlyItsOwnKeyIsUnusual() throws Exception {
+        assertOldPeerIsKnown("secp256r1", "Ed25519");
+    }
+
+    private void assertOldPeerIsKnown(String authorityType, String callerType) throws Exception {
+        KeyPair authority = keys(authorityType);
+        SslHandler caller = node(authority, callerType).dialPeer(ALLOCATOR, HOST, 0);
+
+        assertThat(Tls.isNode(accepted(caller, authority).engine().getSession()))
+                .as("whether the caller counts as a node")
+                .isTrue();
+    }
+
+    /** The other end, at a node with a usual key that takes the caller for a client, as it does a peer of 0.5.0. */
+    private SslHandler accepted(SslHandler caller, KeyPair authority) throws Exception {
+        SslHandler called = node(authority, "secp256r1").accept(ALLOCATOR);
+        assertThatCode(() -> TlsContexts.handshake(caller, called)).doesNotThrowAnyException();
+        return called;
+    }
+
+    private static KeyPair keys(String type) throws Exception {
+        if (type.startsWith("Ed")) {
+            return KeyPairGenerator.getInstance(type).generateKeyPair();
+        }
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec(type));
+        return generator.generateKeyPair();
+    }
+
+    private Tls node(KeyPair authority, String type) throws Exception {
+        KeyPair own = keys(type);
+        return new Tls(
+                certificate(new X500Name("OU=" + Tls.NODE_UNIT + ",CN=" + HOST), own, authority),
+                file("PRIVATE KEY", own.getPrivate().getEncoded()),
+                certificate(AUTHORITY, authority, authority));
+    }
+
+    private Path certificate(X500Name name, KeyPair subject, KeyPair authority) throws Exception {
+        Date from = Date.from(Instant.now().minus(Duration.ofDays(1)));
+        Date until = Date.from(Instant.now().plus(Duration.ofDays(1)));
+        String type = authority.getPrivate() instanceof EdECKey edwards
+                ? edwards.getParams().getName()
+                : "SHA256withECDSA";
+        var signed = new JcaX509v3CertificateBuilder(AUTHORITY, BigInteger.ONE, from, until, name, subject.getPublic())
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(name.equals(AUTHORITY)))
+                .build(new JcaContentSignerBuilder(type).build(authority.getPrivate()));
+        return file("CERTIFICATE", signed.getEncoded());
+    }
+
+    private Path file(String type, byte[] content) throws Exception {
+        Path file = Files.createTempFile(folder, "", ".pem");
+        try (PemWriter writer = new PemWriter(Files.newBufferedWriter(file))) {
+            writer.writeObject(new PemObject(type, content));
+        }
+        return file;
+    }
+}
