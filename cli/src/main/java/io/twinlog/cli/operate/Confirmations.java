@@ -80,6 +80,7 @@ final class Confirmations {
         return new IllegalStateException("the change is committed, but not confirmed by " + seats
                 + ". A node that is stopped obeys it when it starts. One that is out of this command's reach, and cut off from the others,"
                 + " still serves stale reads under the old credentials, until it is stopped or back in touch."
-                + " If a replica or a former seat no longer runs, say so with 'twinlog credentials forget NODE'");
+                + " If a replica or a former seat no longer runs, say so with 'twinlog credentials forget NODE'."
+                + " To wait again, repeat 'grant', 'retire' or 'revoke'");
     }
 }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -132,11 +133,19 @@ public final class CredentialsCommand {
 
     @Command(description = "Remove a credential with all its tokens, and end its connections.")
     void revoke(@Parameters(paramLabel = "NAME") String name, @Mixin ClientOptions client) throws InterruptedException {
+        AtomicBoolean found = new AtomicBoolean();
         takeAway(client, name, tx -> {
-            find(tx, name);
-            oldTokens(tx, name).forEach(old -> tx.delete(TABLE, old));
-            tx.delete(TABLE, key(name));
+            found.set(tx.getForUpdate(TABLE, key(name)).isPresent());
+            if (found.get()) {
+                oldTokens(tx, name).forEach(old -> tx.delete(TABLE, old));
+                tx.delete(TABLE, key(name));
+            }
         });
+        // A repeat waits for the nodes like the first attempt, but a mistyped name must not pass for a revocation.
+        if (!found.get()) {
+            throw new IllegalArgumentException("there is no credential " + name
+                    + ", and every node has confirmed that. If you revoked it before, that is now complete");
+        }
     }
 
     @Command(

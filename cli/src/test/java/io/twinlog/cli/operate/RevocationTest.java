@@ -209,6 +209,27 @@ class RevocationTest {
         credentials("revoke roaming");
     }
 
+    @Test
+    @Order(3)
+    void aRepeatedRevocationWaitsForTheConfirmationsAgain() {
+        NodeSpec silent = follower();
+        String token = credentials("add repeated read:*");
+        await(silent, token, 200);
+        cluster.pause(silent.name());
+        try {
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThatThrownBy(() -> credentials("revoke repeated"))
+                        .hasMessageContaining("not confirmed by " + silent.name());
+            }
+        } finally {
+            cluster.resume(silent.name());
+        }
+        cluster.awaitReady();
+        assertThatThrownBy(() -> credentials("revoke repeated"))
+                .hasMessageContaining("there is no credential repeated, and every node has confirmed that");
+        assertThat(staleRead(silent, token)).isIn(401, 503);
+    }
+
     private TwinlogServer startReplica(NodeSpec at) throws Exception {
         String seats = cluster.nodes().stream()
                 .map(node -> node.name() + "=" + node.seat())
