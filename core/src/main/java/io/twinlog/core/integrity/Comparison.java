@@ -87,7 +87,7 @@ final class Comparison {
                     sides.computeIfAbsent(tally, _ -> new ArrayList<>()).add(found.node());
                     if (seats.contains(found.node())) {
                         String origin = table.onDisk() ? found.diskOrigin() : found.memoryOrigin();
-                        vote.add(tally, Objects.requireNonNullElse(origin, found.node()));
+                        vote.add(tally, Vote.originOf(found.node(), table.storage(), origin));
                     }
                 });
         // A dropped table's dispute is over, but rows that strayed into no table must still be decided.
@@ -215,7 +215,10 @@ final class Comparison {
             return "it differs from the right seats, and is being rebuilt";
         } else if (undecided.containsKey(node)) {
             return "no majority of independent copies agrees (" + undecided.get(node) + "), so none is rebuilt."
-                    + " Bring back any absent seat, or name the right one with --trust";
+                    + (finished().anyMatch(found -> found.diskOrigin() == null)
+                            ? " Below feature level 5 any disk may be a copy of another, and all go on serving."
+                                    + " Finish the upgrade, and verify again"
+                            : " Bring back any absent seat, or name the right one with --trust");
         } else if (!outvoted.containsKey(node)) {
             return "";
         }

@@ -6,7 +6,6 @@ import io.twinlog.core.port.Lane;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +57,7 @@ final class Inquiry {
                     seat.name().equals(logs.name()) ? new Note.Answer(own, ownOrigin) : answers.get(seat.address());
             if (answer != null) {
                 any = Optional.of(answer.reading().sum());
-                vote.add(answer.reading().sum(), Objects.requireNonNullElse(answer.origin(), seat.name()));
+                vote.add(answer.reading().sum(), Vote.originOf(seat.name(), own.storage(), answer.origin()));
             } else if (asking) {
                 logs.send(seat.address(), Lane.CONTROL, new Note.Question(own).encode());
             }

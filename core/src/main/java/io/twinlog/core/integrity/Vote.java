@@ -1,10 +1,12 @@
 package io.twinlog.core.integrity;
 
+import io.twinlog.protocol.Storage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the seats' values by witness. Seats that agree and have one origin are one witness. */
 final class Vote<T> {
@@ -16,6 +18,11 @@ final class Vote<T> {
 
     Vote(int seats) {
         absent = seats;
+    }
+
+    /** Below feature level 5 no seat tells its origin, so any disk may be a copy of another. */
+    static String originOf(String seat, Storage storage, @Nullable String told) {
+        return told != null ? told : storage == Storage.DISK ? UNKNOWN_ORIGIN : seat;
     }
 
     void add(T value, String origin) {

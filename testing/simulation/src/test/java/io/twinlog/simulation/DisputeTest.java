@@ -9,6 +9,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Mirror;
 import io.twinlog.core.integrity.VerifyReport;
 import io.twinlog.core.integrity.VerifyReport.Outcome;
 import io.twinlog.core.node.NodeSettings;
@@ -20,6 +21,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,12 +97,33 @@ class DisputeTest extends TamperedCluster {
     }
 
     @Test
-    @KnownBug(journal = "copies-from-before-level-5", failsWith = "rebuilds of the right seat")
     void belowLevel5ACopyGivesAWrongRowNoMajority() {
         SimulatedNode right = copyAWrongDiskAtLevel4();
-        cluster.verify();
+        VerifyReport report = cluster.verify();
         cluster.runFor(SECOND);
         assertThat(status(right).divergences()).as("rebuilds of the right seat").isZero();
+        assertThat(report.outcome()).isEqualTo(Outcome.DIFFERS);
+        assertThat(report.nodes().getFirst().detail()).contains("none is rebuilt", "feature level 5");
+    }
+
+    @Test
+    @KnownBug(journal = "a-mirror-keeps-a-wrong-row", failsWith = "the mirror's row after the repair")
+    void aMirrorForgetsTheWrongRowThatItListed() {
+        SimulatedNode wrong = follower();
+        restart(wrong);
+        changeLastDiskRow(wrong);
+        Function<Mirror, String> text = copy -> copy.get(LAST_ROW).orElseThrow().getString("text");
+        Mirror mirror = Stream.generate(() -> cluster.await(cluster.connect().mirrorAsync(DISK, List.of())))
+                .limit(30)
+                .filter(copy -> !text.apply(copy).equals(RIGHT))
+                .findFirst()
+                .orElseThrow();
+
+        cluster.verify();
+        expectRepair(DISK);
+        cluster.runFor(10 * SECOND);
+        cluster.await("the mirror follows", mirror::isFollowing);
+        assertThat(text.apply(mirror)).as("the mirror's row after the repair").isEqualTo(RIGHT);
     }
 
     private SimulatedNode copyAWrongDiskAtLevel4() {

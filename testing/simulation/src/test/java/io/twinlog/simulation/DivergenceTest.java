@@ -68,13 +68,17 @@ class DivergenceTest extends TamperedCluster {
     @EnumSource(names = {"FOLLOWER", "LOCK_MANAGER"})
     void aNodeThatStoresAnotherRowThanTheLogHoldsIsFoundAndRebuilt(Victim who) {
         SimulatedNode victim = choose(who);
+        storeAnotherRowThanTheLogHolds(victim);
+        expectRebuildOf(victim);
+    }
+
+    private void storeAnotherRowThanTheLogHolds(SimulatedNode victim) {
         String text = "only this row has this text";
         var _ = db.runAsync(put(DISK, text));
         byte[] writes = awaitUnsettledWrites(victim);
         int at = new String(writes, ISO_8859_1).indexOf(text);
         writes[at] ^= 1;
         keepWriting();
-        expectRebuildOf(victim);
     }
 
     @ParameterizedTest
@@ -121,12 +125,21 @@ class DivergenceTest extends TamperedCluster {
         assertThat(victim.tableDisk().kept()).hasSize(1);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"it is killed", "the lock manager is killed"})
-    void aMissedVerdictIsRememberedAtTheOldLevelToo(String how) {
+    @Test
+    void belowLevel5ADiskWhoseChecksumDiffersIsReportedAndLeftToTheOperator() {
         cluster.close();
         startWith(settings -> settings.withHighestLevel(FeatureLevel.LOWEST_LIVE));
-        aNodeThatMissesItsVerdictIsRebuiltAllTheSame(how);
+        SimulatedNode victim = follower();
+        storeAnotherRowThanTheLogHolds(victim);
+        cluster.runFor(3 * SECOND);
+        assertThat(victim.tableDisk().kept()).as("disks given up").isEmpty();
+        assertThat(status(victim).disputed()).isTrue();
+
+        victim.kill();
+        victim.disks().forEach(Disk::wipe);
+        victim.start();
+        cluster.awaitReady(cluster.nodes());
+        assertThat(cluster.verify().outcome()).isEqualTo(VerifyReport.Outcome.SAME);
     }
 
     @Test
@@ -179,12 +192,8 @@ class DivergenceTest extends TamperedCluster {
                 .allMatch(SimulatedNode::ready);
     }
 
-    /** Only at the lower level do the old verdicts take the restored disks first. */
-    @ParameterizedTest
-    @ValueSource(ints = {FeatureLevel.RELEASE_0_5, FeatureLevel.HIGHEST})
-    void aSecondStartAsRestoredGoesOnFromTheDiskThatNoVerdictTook(int level) {
-        cluster.close();
-        startWith(settings -> settings.withHighestLevel(level));
+    @Test
+    void aSecondStartAsRestoredGoesOnFromTheDiskThatNoVerdictTook() {
         List<SimulatedNode> restored = restoreAMajorityFromBeforeItsVerdicts();
         restored.forEach(SimulatedNode::kill);
 
