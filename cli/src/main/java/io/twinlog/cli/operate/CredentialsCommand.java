@@ -134,11 +134,18 @@ public final class CredentialsCommand {
     @Command(description = "Remove a credential with all its tokens, and end its connections.")
     void revoke(@Parameters(paramLabel = "NAME") String name, @Mixin ClientOptions client) throws InterruptedException {
         AtomicBoolean found = new AtomicBoolean();
-        takeAway(client, name, tx -> {
+        Consumer<Transaction> revoke = tx -> {
             found.set(tx.getForUpdate(TABLE, key(name)).isPresent());
             if (found.get()) {
                 oldTokens(tx, name).forEach(old -> tx.delete(TABLE, old));
                 tx.delete(TABLE, key(name));
+            }
+        };
+        change(client, name, revoke, () -> {
+            if (!found.get()) {
+                spec.commandLine()
+                        .getErr()
+                        .println("No credential is named " + name + ". Asking the nodes, in case it was just revoked.");
             }
         });
         // A repeat waits for the nodes like the first attempt, but a mistyped name must not pass for a revocation.
