@@ -20,6 +20,7 @@ import io.twinlog.simulation.world.Disk;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -106,12 +107,16 @@ class DivergenceTest extends TamperedCluster {
     @ParameterizedTest
     @ValueSource(strings = {"it is killed", "the lock manager is killed"})
     void aNodeThatMissesItsVerdictIsRebuiltAllTheSame(String how) {
+        expectRebuildAfter(this::pauseBeforeItsVerdict, how);
+    }
+
+    private void expectRebuildAfter(Consumer<SimulatedNode> missedVerdict, String how) {
         SimulatedNode victim = follower();
         SimulatedNode leader = cluster.awaitLeader();
         Map.Entry<byte[], byte[]> row = lastDiskRow(victim, table(DISK).id());
         byte[] right = row.getValue();
         victim.tableDisk().tamper(row.getKey(), changed(right));
-        pauseBeforeItsVerdict(victim);
+        missedVerdict.accept(victim);
 
         SimulatedNode killed = how.startsWith("it") ? victim : leader;
         killed.kill();
@@ -123,6 +128,15 @@ class DivergenceTest extends TamperedCluster {
         cluster.awaitReady(cluster.nodes());
         assertThat(victim.tableDisk().rows().get(row.getKey())).isEqualTo(right);
         assertThat(victim.tableDisk().kept()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"it is killed", "the lock manager is killed"})
+    void aMissedVerdictIsRememberedAtTheOldLevelToo(String how) {
+        cluster.close();
+        startWith(settings -> settings.withHighestLevel(FeatureLevel.LOWEST_LIVE));
+        Consumer<SimulatedNode> pause = SimulatedNode::pause;
+        expectRebuildAfter(pause.andThen(this::outvoteAsRelease05), how);
     }
 
     @Test
@@ -192,8 +206,12 @@ class DivergenceTest extends TamperedCluster {
                 .allMatch(SimulatedNode::ready);
     }
 
-    @Test
-    void aSecondStartAsRestoredGoesOnFromTheDiskThatNoVerdictTook() {
+    /** Only at the lower level do the old verdicts take the restored disks first. */
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevel.RELEASE_0_5, FeatureLevel.HIGHEST})
+    void aSecondStartAsRestoredGoesOnFromTheDiskThatNoVerdictTook(int level) {
+        cluster.close();
+        startWith(settings -> settings.withHighestLevel(level));
         List<SimulatedNode> restored = restoreAMajorityFromBeforeItsVerdicts();
         restored.forEach(SimulatedNode::kill);
 
@@ -209,15 +227,28 @@ class DivergenceTest extends TamperedCluster {
         for (SimulatedNode victim : restored) {
             Map.Entry<byte[], byte[]> row = lastDiskRow(victim, table(DISK).id());
             victim.tableDisk().tamper(row.getKey(), changed(row.getValue()));
-            expectOnlyDiffering(cluster.verify(), victim);
+            if (victim.node().cluster().featureLevel() < FeatureLevel.RELEASE_0_6) {
+                outvoteAsRelease05(victim);
+            } else {
+                expectOnlyDiffering(cluster.verify(), victim);
+            }
             cluster.runFor(2 * SECOND);
             cluster.awaitReady(cluster.nodes());
+            assertThat(victim.tableDisk().kept()).hasSize(1);
         }
         restored.forEach(SimulatedNode::kill);
         snapshots.forEach(Runnable::run);
         restored.forEach(OldCopies::startRestored);
         cluster.runFor(30 * SECOND);
         return restored;
+    }
+
+    /** Below level 5, only a lock manager of that release gives a verdict on a disk. */
+    private void outvoteAsRelease05(SimulatedNode victim) {
+        SimulatedNode.Life judge = cluster.awaitLeader().life();
+        var logs = judge.node().cluster();
+        judge.task().deliver(() -> logs.noteOutvoted(victim.name(), logs.diskIds().get(victim.name())));
+        cluster.runFor(SECOND);
     }
 
     private void pauseBeforeItsVerdict(SimulatedNode victim) {
