@@ -7,4 +7,6 @@
 - **Cost.** Seats that 0.5.0 restored from one backup are one witness until a clean `verify`.
 - **Tests.** `DisputeTest.aCopyFromBeforeTheUpgradeIsNoWitnessOfItsOwn`. `DamageTest.aCopyHasTheContentIdOfItsSourceUntilItIsSetAside` checks what is assumed of RocksDB.
 - **What lost.** Taking every unlabelled disk for one witness would make a tie of any wrong row in any upgraded cluster.
-- **What is left.** Below level 5 no origin is sent and no dispute is recorded, so a `verify` during the upgrade counts seats, as 0.5.0 does. The right seat's files stay in `kept`. `DisputeTest.belowLevel5ACopyGivesAWrongRowNoMajority` is expected to fail.
+- **Below level 5** no origin is sent, so at first a vote counted seats, as 0.5.0 does. Now a disk that tells no origin may be a copy of any other (`Vote.originOf`). So neither `verify` nor a running checksum takes a disk, and both only report.
+  `DisputeTest.belowLevel5ACopyGivesAWrongRowNoMajority` and `DivergenceTest.belowLevel5ADiskWhoseChecksumDiffersIsReportedAndLeftToTheOperator` failed before.
+- **What is left.** No dispute can be recorded at that level, so a wrong disk that 0.5.0 would have rebuilt serves until the operator acts. Memory tables are still counted by seat there. A node of 0.5.0 counts as it did, and its verdicts are obeyed.

@@ -247,7 +247,8 @@ class DivergenceTest extends TamperedCluster {
     private void outvoteAsRelease05(SimulatedNode victim) {
         SimulatedNode.Life judge = cluster.awaitLeader().life();
         var logs = judge.node().cluster();
-        judge.task().deliver(() -> logs.noteOutvoted(victim.name(), logs.diskIds().get(victim.name())));
+        judge.task()
+                .deliver(() -> logs.noteOutvoted(victim.name(), logs.diskIds().get(victim.name())));
         cluster.runFor(SECOND);
     }
 
