@@ -1,7 +1,7 @@
 # The recorded check of release 0.6.0
 
 Clients recorded what they sent and got back while nodes failed, and checkers compared that record with the promises. The recorders and checkers were written apart from the product, for release 0.5.0, and are not in this repository.
-**They found no lost write and no wrong answer in 7 runs with 344 faults.** Their one objection was [a known exit code](#the-objection).
+**They found no lost write and no wrong answer in 8 runs with 367 faults.** Their one objection was [a known exit code](#the-objection).
 
 ## Method
 
@@ -24,22 +24,23 @@ A *light* run gave the nodes only the quick compiler, and `--silence-ms 1000`. A
 | 605, light | `2a54a914` | trusted | 150 | 53 | 5 | 23.1 s | 248,100 | 74,421 |
 | 606 | `320afa68` | trusted | 110 | 39 | 2 | 19.6 s | 229,353 | 65,051 |
 | 607 | `1e0b8df1` | strict | 125 | 44 | 6 | 1.1 s | 89,498 | 16,658 |
+| 608 | `be5658f9` | trusted | 130 | 23 | 2 | 38.7 s | 158,098 | 19,744 |
 
-The first two also had the change of `43bde576`. Seeds from 604 on have the standby connections of clients, and only 607 has the logs' beats. So `--trust-disks` was not run with beats.
+The first two also had the change of `43bde576`. Seeds from 604 on have the standby connections of clients, and those from 607 on have the logs' beats.
 
 | record | judged in all runs |
 | --- | --- |
-| Random programs, run again on plain maps | 1,374,197 |
-| Appends to lists, and reads of them | 69,415 |
-| Interactive commits | 14,578 |
-| Answers with leases and times to live, while columns and indexes change | 91,226 |
-| Idempotency keys | 21,741 |
-| Unknown outcomes over HTTP | 93 without a key, each with status 500; 2,643 with a key, each with 503 |
-| Watches | 1,821, of which a drop ended 391 |
-| Look-ups in mirrors | 249,556 |
-| Admissions of the registry | 10,034 |
+| Random programs, run again on plain maps | 1,532,295 |
+| Appends to lists, and reads of them | 74,115 |
+| Interactive commits | 15,423 |
+| Answers with leases and times to live, while columns and indexes change | 97,260 |
+| Idempotency keys | 24,611 |
+| Unknown outcomes over HTTP | 104 without a key, each with status 500; 3,225 with a key, each with 503 |
+| Watches | 2,007, of which a drop ended 422 |
+| Look-ups in mirrors | 280,803 |
+| Admissions of the registry | 10,721 |
 
-The place of a commit that a reset erased cannot be known, so 79,400 programs and 194 interactive commits near resets were not replayed. In seed 603, 24 flaws were planted in the record, and each was caught.
+The place of a commit that a reset erased cannot be known, so 89,707 programs and 208 interactive commits near resets were not replayed. In seed 603, 24 flaws were planted in the record, and each was caught.
 
 ## The objection
 
@@ -60,4 +61,5 @@ In seed 601 a node got SIGTERM about 15 ms after it was started, and died of the
 
 - Nine seats, the brief's rate, real disks, TLS, credentials, upgrades and the Artemis plugin.
 - The rows of a backup. One was restored, but no watch covered the whole of its time, so its rows could not be compared.
-- How late a lease may end. Its row was seen up to 18 s after its time, among repeated failovers.
+- How late a lease may end. Its row was seen up to 20 s after its time, which was not traced.
+- Why the longest recoveries took so long. Only that of seed 604 was traced, mostly to a slow start of the JVM.
