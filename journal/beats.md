@@ -99,3 +99,12 @@ and 7 to 34 ms without it. The second run had a quieter host, and one collector 
 - One call that waits long for a lock turns the beats off for as long.
 - Flat out, the workers use two of the three cores, about 4.5 µs a call. The path of a call is now the limit.
 - At 60,000 a second the lock manager still uses 1.1 cores. It used 0.7 to 1 in the trial, where the workers had to stay on the loop. `Spread` probably takes a beat's burst for crowding.
+
+## Against 0.5.0
+
+Three alternating runs of 20 s at 60,000 a second, on three cores a node with TLS. No call failed, and no answer was wrong. The gain is smaller than in the single runs above, and p99 is now close to its limit.
+
+| | cores, nine nodes | p50, ms | p99, ms | disk p99, ms |
+| --- | --- | --- | --- | --- |
+| f52f015e | 5.8, 5.9, 6.4 | 2.0, 1.8, 2.0 | 7.0, 6.2, 6.9 | 13, 13, 13 |
+| 5a63b998 | 4.0, 3.7, 4.6 | 3.3, 3.3, 3.7 | 8.0, 7.9, 9.3 | 30, 30, 35 |

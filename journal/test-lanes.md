@@ -12,7 +12,7 @@
 - **Lanes.** After the build, groups of classes run on eight cores of their own, so a test of real processes never competes with the simulator. Whatever no group names runs with the build,
   so a new module cannot be forgotten. Chosen.
 
-`./build` now takes 8 minutes 15 s: 2.5 minutes to compile and lint, and 5.6 for the longest lane.
+`./build` now takes 8 minutes 15 s: 2.5 minutes to compile and lint, and 5.6 for the longest lane. The upgrade test, the tarball and the fault run then share the machine, and `.ci/run` ends after 12 minutes 19 s.
 
 ## A wrong guess
 
