@@ -108,3 +108,5 @@ Three alternating runs of 20 s at 60,000 a second, on three cores a node with TL
 | --- | --- | --- | --- | --- |
 | f52f015e | 5.8, 5.9, 6.4 | 2.0, 1.8, 2.0 | 7.0, 6.2, 6.9 | 13, 13, 13 |
 | 5a63b998 | 4.0, 3.7, 4.6 | 3.3, 3.3, 3.7 | 8.0, 7.9, 9.3 | 30, 30, 35 |
+
+Flat out, f52f015e made 185,000, 214,000 and 201,000 a second, and abd8c4aa made 335,000, 371,000 and 421,000. The longest gaps were 21, 10 and 11 ms against 19, 111 and 94. Those two long ones were not traced.

@@ -374,3 +374,4 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A full heap left an embedded node's folder locked](a-full-heap-leaves-a-store-locked.md) | Fixed |
 | [A repeated `revoke` waited for no node](a-repeated-revoke-waits-for-nobody.md) | Fixed |
 | [A mirror keeps a wrong row after the cluster has repaired it](a-mirror-keeps-a-wrong-row.md) | Open |
+| [A node stopped itself during a failover](a-node-stopped-itself-in-a-failover.md) | Open |
