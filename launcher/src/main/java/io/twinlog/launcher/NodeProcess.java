@@ -97,20 +97,34 @@ final class NodeProcess {
         }
     }
 
-    /** The first and last lines since this program started the node. A bad flag is named first, and a crash last. */
+    /**
+     * The first and last lines since this program started the node, and the lines around each error. A bad flag is named
+     * first, and a crash is named at the top of its stack trace.
+     */
     String logExcerpt() {
         try (InputStream in = Files.newInputStream(log())) {
             in.skipNBytes(logStart);
-            List<String> lines = new ArrayList<>(new String(in.readAllBytes(), StandardCharsets.UTF_8)
+            List<String> lines = new String(in.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
-                    .toList());
-            if (lines.size() > 2 * EXCERPT_LINES) {
-                lines.subList(EXCERPT_LINES, lines.size() - EXCERPT_LINES).clear();
-                lines.add(EXCERPT_LINES, "...");
+                    .toList();
+            List<String> quoted = new ArrayList<>();
+            for (int i = 0; i < lines.size(); i++) {
+                List<String> next = lines.subList(i, Math.min(lines.size(), i + EXCERPT_LINES + 1));
+                if (i < EXCERPT_LINES
+                        || next.size() <= EXCERPT_LINES
+                        || next.stream().anyMatch(NodeProcess::isError)) {
+                    quoted.add(lines.get(i));
+                } else if (!quoted.getLast().equals("...")) {
+                    quoted.add("...");
+                }
             }
-            return String.join("\n", lines);
+            return String.join("\n", quoted);
         } catch (IOException e) {
             return "(no log: " + e + ")";
         }
+    }
+
+    private static boolean isError(String line) {
+        return line.contains(" ERROR ") || line.startsWith("\t");
     }
 }
