@@ -20,6 +20,7 @@
     <module>testing/workload</module>
     <module>testing/simulation</module>
     <module>launcher</module>
+    <module>broker</module>
     <module>artemis</module>
     <module>bench</module>
     <module>testing/faults</module>
@@ -75,6 +76,11 @@
       <dependency>
         <groupId>io.twinlog</groupId>
         <artifactId>twinlog-registry</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.twinlog</groupId>
+        <artifactId>twinlog-broker</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

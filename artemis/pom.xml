@@ -19,7 +19,7 @@
   <dependencies>
     <dependency>
       <groupId>io.twinlog</groupId>
-      <artifactId>twinlog-registry</artifactId>
+      <artifactId>twinlog-broker</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.artemis</groupId>
@@ -50,4 +50,36 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <!-- Or the next step would begin with its own last result. -->
+          <forceCreation>true</forceCreation>
+        </configuration>
+      </plugin>
+      <!-- The jar includes twinlog-broker, so that a broker's lib/ needs the same four jars in every release. -->
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <version>3.6.2</version>
+        <configuration>
+          <createDependencyReducedPom>false</createDependencyReducedPom>
+          <artifactSet>
+            <includes>
+              <include>io.twinlog:twinlog-broker</include>
+            </includes>
+          </artifactSet>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

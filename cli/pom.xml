@@ -14,10 +14,9 @@
       <groupId>io.twinlog</groupId>
       <artifactId>twinlog-bench</artifactId>
     </dependency>
-    <!-- So that it is built before the tarball, which has it under maven/. -->
     <dependency>
       <groupId>io.twinlog</groupId>
-      <artifactId>twinlog-registry</artifactId>
+      <artifactId>twinlog-broker</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>

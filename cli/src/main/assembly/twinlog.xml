@@ -61,6 +61,13 @@
       </includes>
     </fileSet>
     <fileSet>
+      <directory>${project.basedir}/../broker/target</directory>
+      <outputDirectory>maven/io/twinlog/twinlog-broker/${project.version}</outputDirectory>
+      <includes>
+        <include>twinlog-broker-${project.version}*.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
       <directory>${project.basedir}/../artemis/target</directory>
       <outputDirectory>maven/io/twinlog/twinlog-artemis/${project.version}</outputDirectory>
       <includes>
@@ -119,6 +126,11 @@
       <source>${project.basedir}/../registry/pom.xml</source>
       <outputDirectory>maven/io/twinlog/twinlog-registry/${project.version}</outputDirectory>
       <destName>twinlog-registry-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../broker/pom.xml</source>
+      <outputDirectory>maven/io/twinlog/twinlog-broker/${project.version}</outputDirectory>
+      <destName>twinlog-broker-${project.version}.pom</destName>
     </file>
     <file>
       <source>${project.basedir}/../artemis/pom.xml</source>
