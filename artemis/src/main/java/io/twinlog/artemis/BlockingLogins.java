@@ -2,6 +2,7 @@ package io.twinlog.artemis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinlog.broker.passwords.PasswordHash;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.registry.Claimant;
 import java.util.Optional;
 import java.util.Set;

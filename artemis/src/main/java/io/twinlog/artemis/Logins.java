@@ -3,6 +3,8 @@ package io.twinlog.artemis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.artemis.Login.Verdict;
+import io.twinlog.broker.passwords.PasswordChecks;
+import io.twinlog.broker.passwords.PasswordHash;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import io.twinlog.broker.passwords.PasswordChecks;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;

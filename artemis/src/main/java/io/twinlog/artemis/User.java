@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import io.twinlog.broker.passwords.PasswordHash;
 import java.util.List;
 import java.util.Set;
 

@@ -5,6 +5,7 @@ import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.protocol.ColumnType.BOOL;
 import static io.twinlog.protocol.ColumnType.STRING;
 
+import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Row;

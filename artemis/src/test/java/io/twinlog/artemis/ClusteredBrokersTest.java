@@ -13,6 +13,7 @@ import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
 import io.netty.handler.codec.mqtt.MqttVersion;
+import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.FreePorts;

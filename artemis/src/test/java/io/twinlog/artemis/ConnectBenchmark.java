@@ -3,6 +3,7 @@ package io.twinlog.artemis;
 import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.Folders;
 import io.twinlog.launcher.LocalCluster;

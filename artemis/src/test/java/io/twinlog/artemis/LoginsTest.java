@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.artemis.Login.Verdict;
+import io.twinlog.broker.passwords.PasswordChecks;
+import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.launcher.Waiting;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +14,8 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -77,7 +81,7 @@ class LoginsTest {
     void aConnectionDoesNotOutliveACheckThatTakesTooLong() {
         logins.close();
         logins = logins(
-                new PasswordChecks(PasswordsTest.pool(true), PasswordsTest.pool(false)),
+                new PasswordChecks(Executors.newSingleThreadExecutor(Logins::newThread), blockedPool()),
                 new Logins.Times(NEVER, Duration.ofMillis(1), NEVER));
         Connection open = accepted();
         change(user(PasswordHash.of(KEY, 20_000), "devices"));
@@ -168,6 +172,12 @@ class LoginsTest {
                 rows.keySet().stream().map(name -> connect(name, KEY)).toList();
         assertThat(fleet).allMatch(device -> device.login.verdict.join() == Verdict.ACCEPTED);
         return fleet;
+    }
+
+    private static ExecutorService blockedPool() {
+        ExecutorService pool = Executors.newSingleThreadExecutor(Logins::newThread);
+        var unused = pool.submit(() -> new CompletableFuture<>().get());
+        return pool;
     }
 
     private Logins logins(PasswordChecks passwords, Logins.Times times) {

@@ -1,4 +1,4 @@
-package io.twinlog.artemis;
+package io.twinlog.broker.passwords;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -21,7 +21,7 @@ import java.util.concurrent.TimeUnit;
  * Checks passwords on threads of its own, and remembers the outcomes, so that a device which reconnects costs no hash. Slow
  * hashes have a queue to themselves, in which guesses at one user cannot take the others' places.
  */
-final class PasswordChecks implements AutoCloseable {
+public final class PasswordChecks implements AutoCloseable {
     static final int MOST_GUESSES_AT_A_SLOW_HASH = 4;
 
     /** They take about 200 bytes each. */
@@ -33,11 +33,11 @@ final class PasswordChecks implements AutoCloseable {
     private final ExecutorService quick;
     private final ExecutorService slow;
 
-    PasswordChecks(ThreadFactory threads) {
+    public PasswordChecks(ThreadFactory threads) {
         this(pool(2, 100_000, threads), pool(4, 1000, threads));
     }
 
-    PasswordChecks(ExecutorService quick, ExecutorService slow) {
+    public PasswordChecks(ExecutorService quick, ExecutorService slow) {
         this.quick = quick;
         this.slow = slow;
     }
@@ -49,7 +49,7 @@ final class PasswordChecks implements AutoCloseable {
     }
 
     /** The cheapest of the hashes that matches. It fails at once if too many checks are waiting. */
-    CompletableFuture<Optional<PasswordHash>> find(List<PasswordHash> hashes, byte[] password) {
+    public CompletableFuture<Optional<PasswordHash>> find(List<PasswordHash> hashes, byte[] password) {
         CompletableFuture<Optional<PasswordHash>> found = CompletableFuture.completedFuture(Optional.empty());
         for (PasswordHash hash : hashes.stream()
                 .sorted(Comparator.comparingInt(PasswordHash::rounds))

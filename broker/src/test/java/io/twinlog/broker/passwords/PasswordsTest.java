@@ -1,4 +1,4 @@
-package io.twinlog.artemis;
+package io.twinlog.broker.passwords;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -111,8 +111,8 @@ class PasswordsTest {
     }
 
     /** One that does not run its tasks only queues them. */
-    static ExecutorService pool(boolean runs) {
-        ExecutorService pool = Executors.newSingleThreadExecutor(Logins::newThread);
+    private static ExecutorService pool(boolean runs) {
+        ExecutorService pool = Executors.newSingleThreadExecutor();
         var unused = pool.submit(() -> {
             new CountDownLatch(runs ? 0 : 1).await();
             return true;
