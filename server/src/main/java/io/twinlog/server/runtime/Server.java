@@ -122,6 +122,9 @@ public final class Server implements NodeHandle, AutoCloseable {
         authenticator = reader == null ? Authenticator.OPEN : credentials;
         node.onAdmin(new AdminActions(
                 node, this::statusNow, loop, tableStore instanceof RocksStore tables ? tables : null, reader));
+        if (settings.tls() != null) {
+            settings.tls().followFeatureLevel(node.cluster()::featureLevel);
+        }
         SeatPort.Guard guard = new SeatPort.Guard(settings.tls(), authenticator, maxClients);
         workers.assignTo(node.workers());
         int sockets = OpenFileBudget.ofThisProcess().ownClientSockets();

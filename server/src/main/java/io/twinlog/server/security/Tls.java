@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.twinlog.core.port.FeatureLevel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.Certificate;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
@@ -35,6 +37,7 @@ public final class Tls {
     private final Path authority;
     private final Map<Channel, SSLSession> nodeConnections = new ConcurrentHashMap<>();
     private volatile TlsContexts current;
+    private volatile IntSupplier featureLevel = () -> FeatureLevel.HIGHEST;
 
     /** All three files are PEM, the key in PKCS #8. */
     public Tls(Path certificate, Path key, Path authority) throws IOException {
@@ -81,11 +84,19 @@ public final class Tls {
     }
 
     public SslContext forHttp() {
-        return current.http();
+        return current.clients();
     }
 
-    /** For a client, or a node of 0.5.0, which does not offer {@link #PEER_PROTOCOL}. */
+    /** @param level the cluster's feature level, which is asked for on any thread */
+    public void followFeatureLevel(IntSupplier level) {
+        featureLevel = level;
+    }
+
+    /** For a caller that does not offer {@link #PEER_PROTOCOL}: a client, or below level 5 also a node of 0.5.0. */
     public SslHandler accept(ByteBufAllocator allocator) {
+        if (featureLevel.getAsInt() < FeatureLevel.RELEASE_0_6) {
+            return acceptPeer(allocator);
+        }
         TlsContexts used = current;
         return tracked(used.clients().newHandler(allocator), used);
     }

@@ -38,7 +38,6 @@ record TlsContexts(
         Pem pem,
         SslContext peers,
         SslContext clients,
-        SslContext http,
         SslContext asPeer,
         SslContext asClient,
         X509TrustManager trust,
@@ -68,14 +67,11 @@ record TlsContexts(
         List<X509Certificate> authorities = certificates(pem.authority, "--tls-ca");
         try {
             X509TrustManager trust = trusting(authorities);
-            // A peer of 0.5.0 comes in among the clients, with a certificate of one of these authorities.
-            SslProvider forClients = fastestFor(Stream.concat(chain.stream(), authorities.stream()));
             return new TlsContexts(
                     pem,
                     build(forSeat(pem, trust).sslProvider(SslProvider.JDK)),
-                    build(forSeat(pem, trust).sslProvider(forClients)),
-                    // HTTP asks for no certificate, or browsers would prompt for one.
-                    build(forServer(pem).sslProvider(fastestFor(Stream.of(chain.getFirst())))),
+                    // Clients are asked for no certificate, or browsers would prompt for one.
+                    build(forServer(pem).sslProvider(fastestFor(chain.getFirst()))),
                     build(forDialing(trust).keyManager(stream(pem.certificate), stream(pem.key))),
                     build(forDialing(trust)),
                     trust,
@@ -86,9 +82,8 @@ record TlsContexts(
     }
 
     /** Netty's default is BoringSSL, whose handshake costs a quarter of the JDK's, but which takes only the usual keys. */
-    private static SslProvider fastestFor(Stream<X509Certificate> certificates) {
-        boolean usual = certificates.map(X509Certificate::getPublicKey).allMatch(TlsContexts::isUsual);
-        return usual ? SslContext.defaultServerProvider() : SslProvider.JDK;
+    private static SslProvider fastestFor(X509Certificate certificate) {
+        return isUsual(certificate.getPublicKey()) ? SslContext.defaultServerProvider() : SslProvider.JDK;
     }
 
     private static boolean isUsual(PublicKey key) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
-import io.twinlog.bugs.KnownBug;
+import io.twinlog.core.port.FeatureLevel;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +23,6 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,33 +42,38 @@ class KeyTypesTest {
         KeyPair authority = keys(authorityType);
         SslHandler caller = node(authority, callerType).dial(ALLOCATOR, HOST, 0);
 
-        assertThat(accepted(caller, authority).handshakeFuture().isSuccess()).isTrue();
+        assertThat(accepted(caller, authority, FeatureLevel.RELEASE_0_6)
+                        .handshakeFuture()
+                        .isSuccess())
+                .isTrue();
     }
 
     @ParameterizedTest
-    @CsvSource({"secp256r1", "secp521r1", "Ed25519", "Ed448"})
-    void aPeerOfRelease05IsKnownUnderAnyAuthority(String authorityType) throws Exception {
-        assertOldPeerIsKnown(authorityType, "secp256r1");
-    }
-
-    @Test
-    @KnownBug(journal = "an-old-peer-with-an-unusual-key-is-refused", failsWith = "whether the caller counts as a node")
-    void aPeerOfRelease05IsKnownIfOnlyItsOwnKeyIsUnusual() throws Exception {
-        assertOldPeerIsKnown("secp256r1", "Ed25519");
-    }
-
-    private void assertOldPeerIsKnown(String authorityType, String callerType) throws Exception {
+    @CsvSource({
+        "secp256r1, secp256r1",
+        "secp521r1, secp256r1",
+        "Ed25519, secp256r1",
+        "Ed448, secp256r1",
+        "secp256r1, Ed25519",
+        "secp256r1, Ed448",
+        "secp256r1, secp521r1"
+    })
+    void aPeerOfRelease05IsKnownWithAnyKeys(String authorityType, String callerType) throws Exception {
         KeyPair authority = keys(authorityType);
         SslHandler caller = node(authority, callerType).dialPeer(ALLOCATOR, HOST, 0);
 
-        assertThat(Tls.isNode(accepted(caller, authority).engine().getSession()))
+        assertThat(Tls.isNode(accepted(caller, authority, FeatureLevel.RELEASE_0_5)
+                        .engine()
+                        .getSession()))
                 .as("whether the caller counts as a node")
                 .isTrue();
     }
 
     /** The other end, at a node with a usual key that takes the caller for a client, as it does a peer of 0.5.0. */
-    private SslHandler accepted(SslHandler caller, KeyPair authority) throws Exception {
-        SslHandler called = node(authority, "secp256r1").accept(ALLOCATOR);
+    private SslHandler accepted(SslHandler caller, KeyPair authority, int level) throws Exception {
+        Tls node = node(authority, "secp256r1");
+        node.followFeatureLevel(() -> level);
+        SslHandler called = node.accept(ALLOCATOR);
         assertThatCode(() -> TlsContexts.handshake(caller, called)).doesNotThrowAnyException();
         return called;
     }

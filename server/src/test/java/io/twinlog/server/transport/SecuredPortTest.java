@@ -124,7 +124,7 @@ class SecuredPortTest {
         Path both = Files.writeString(
                 folder.resolve("both.pem"), Files.readString(ours.authority()) + Files.readString(theirs.authority()));
         Tls trusting = new Tls(ours.certificate("n"), ours.key("n"), both);
-        SslHandler accepted = trusting.accept(ByteBufAllocator.DEFAULT);
+        SslHandler accepted = trusting.acceptPeer(ByteBufAllocator.DEFAULT);
         EmbeddedChannel host = new EmbeddedChannel(accepted);
         Files.writeString(both, Files.readString(ours.authority()));
         assertThat(trusting.reload("127.0.0.1")).isTrue();

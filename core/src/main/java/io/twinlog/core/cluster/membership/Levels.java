@@ -32,7 +32,7 @@ public final class Levels {
     /** The nodes that lately pulled from this one, and cannot follow as far as it can. */
     private final Map<String, Puller> olderPullers = new TreeMap<>();
 
-    private int current = FeatureLevel.LOWEST;
+    private volatile int current = FeatureLevel.LOWEST;
     private Runnable onRise = () -> {};
     private String obstacle = "";
     private long obstacleAt = Peer.NEVER;
@@ -42,6 +42,7 @@ public final class Levels {
         this.context = context;
     }
 
+    /** Safe on any thread. */
     public int current() {
         return current;
     }
