@@ -22,7 +22,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Disk rows expired more slowly than they were written](t4-disk-rows-expire-too-slowly.md) | Partly fixed |
 | [A keyed request's kept error quoted dropped values](x1-a-kept-error-quotes-dropped-values.md) | Fixed |
 | [`revoke` reported success while a cut-off node honoured the token](x2-revoke-succeeds-past-a-cut-off-node.md) | Fixed |
-| [A peer of 0.5.0 with an unusual key is refused by a node with a usual one](an-old-peer-with-an-unusual-key-is-refused.md) | Open |
+| [A peer of 0.5.0 with an unusual key was refused by a node with a usual one](an-old-peer-with-an-unusual-key-is-refused.md) | Fixed |
 | [BoringSSL refused the certificates of other nodes](boringssl-refuses-a-nodes-certificate.md) | Fixed |
 | [A copy carried a replica past a revocation](a-copy-carries-a-replica-past-a-revocation.md) | Fixed |
 | [A running node made the cluster wait for a seat that it had seen leave](a-running-node-lists-a-seat-that-it-saw-leave.md) | Fixed |
