@@ -9,12 +9,11 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Where a table store's files come from. It is kept among them, so that a checkpoint passes it on. It belongs to feature
- * level 5.
+ * Where a table store's files come from. It is kept among them, so that a checkpoint passes it on.
  *
  * @param origin the label that these files or their source were last given, or else their {@link Store#contentId}. Stores
  *     of one origin may share a wrong row
- * @param suspect whether they are an old copy of a disk that was later found to be wrong
+ * @param suspect whether they may be wrong, and no full comparison has looked at them since
  */
 public record Provenance(String origin, boolean suspect) {
     private static final byte[] ORIGIN = {StoreKeys.CLUSTER, 'o'};

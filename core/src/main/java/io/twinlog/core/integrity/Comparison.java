@@ -86,8 +86,7 @@ final class Comparison {
                     Tally tally = found.tallies().getOrDefault(table, Tally.EMPTY);
                     sides.computeIfAbsent(tally, _ -> new ArrayList<>()).add(found.node());
                     if (seats.contains(found.node())) {
-                        String origin = table.onDisk() ? found.diskOrigin() : found.memoryOrigin();
-                        vote.add(tally, Vote.originOf(found.node(), table.storage(), origin));
+                        vote.add(tally, table.onDisk() ? found.diskOrigin() : found.memoryOrigin());
                     }
                 });
         // A dropped table's dispute is over, but rows that strayed into no table must still be decided.
@@ -216,9 +215,9 @@ final class Comparison {
         } else if (undecided.containsKey(node)) {
             return "no majority of independent copies agrees (" + undecided.get(node) + "), so none is rebuilt."
                     + (finished().anyMatch(found -> found.diskOrigin() == null)
-                            ? " Below feature level 5 any disk may be a copy of another, and all go on serving."
-                                    + " Finish the upgrade, and verify again"
-                            : " Bring back any absent seat, or name the right one with --trust");
+                            ? " A node of release 0.5 counts as a copy."
+                            : "")
+                    + " Bring back any absent seat, or name the right one with --trust";
         } else if (!outvoted.containsKey(node)) {
             return "";
         }

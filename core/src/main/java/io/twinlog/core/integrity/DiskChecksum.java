@@ -28,9 +28,6 @@ public final class DiskChecksum implements DiskMachine {
     /** The first byte of a mark. The engine's own commands begin with a small number. */
     private static final byte MARK = (byte) 0xFF;
 
-    /** The first byte of a command that replaces the disputes. It belongs to feature level 5. */
-    private static final byte DISPUTES = (byte) 0xFE;
-
     private static final int REMEMBERED_CHANGES = 4096;
     private static final long ODD = 0x9E3779B97F4A7C15L;
 
@@ -66,8 +63,9 @@ public final class DiskChecksum implements DiskMachine {
         return new ByteSink().writeByte(MARK).writeLong(verification).toByteArray();
     }
 
+    /** Replaces the disputes. Release 0.5 takes it for a plain mark. */
     static byte[] command(Disputes next) {
-        return next.write(new ByteSink().writeByte(DISPUTES)).toByteArray();
+        return next.write(new ByteSink().writeRaw(mark(0))).toByteArray();
     }
 
     Disputes disputes() {
@@ -82,7 +80,11 @@ public final class DiskChecksum implements DiskMachine {
     private void replaceDisputes(Disputes next, WriteBatch effects) {
         if (!next.equals(disputes)) {
             disputes = next;
-            effects.put(Disputes.KEY, next.write(new ByteSink()).toByteArray());
+            if (next.all().isEmpty()) {
+                effects.delete(Disputes.KEY);
+            } else {
+                effects.put(Disputes.KEY, next.write(new ByteSink()).toByteArray());
+            }
             if (listener != null) {
                 listener.onDisputesChanged();
             }
@@ -150,9 +152,7 @@ public final class DiskChecksum implements DiskMachine {
     public void apply(long index, byte[] command, WriteBatch effects) {
         int before = effects.changes().size();
         if (command[0] == MARK) {
-            applyMark(index, new ByteSource(command, 1, command.length - 1).readLong(), effects);
-        } else if (command[0] == DISPUTES) {
-            replaceDisputes(Disputes.read(new ByteSource(command, 1, command.length - 1)), effects);
+            applyMark(index, new ByteSource(command, 1, command.length - 1), effects);
         } else {
             engine.apply(index, command, effects);
         }
@@ -183,7 +183,11 @@ public final class DiskChecksum implements DiskMachine {
         engine.written(index);
     }
 
-    private void applyMark(long index, long verification, WriteBatch effects) {
+    private void applyMark(long index, ByteSource mark, WriteBatch effects) {
+        long verification = mark.readLong();
+        if (mark.hasRemaining()) {
+            replaceDisputes(Disputes.read(mark), effects);
+        }
         if (history.isEmpty()) {
             store(index, 0, effects);
         }

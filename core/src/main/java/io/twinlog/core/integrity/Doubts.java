@@ -66,7 +66,7 @@ final class Doubts {
     }
 
     void suspect(Storage storage) {
-        if (logs.featureLevel() >= FeatureLevel.RELEASE_0_6 && !isUndecided(storage) && !isRecorded(storage)) {
+        if (!isUndecided(storage) && !isRecorded(storage)) {
             suspected.add(storage);
             review();
         }
@@ -81,9 +81,22 @@ final class Doubts {
     boolean onUndecided(Storage storage) {
         boolean news = !isUndecided(storage);
         suspect(storage);
+        if (news && !isRecorded(storage) && logs.featureLevel() < FeatureLevel.RELEASE_0_6) {
+            withholdUntilCompared(storage);
+        }
         unrecorded |= !isRecorded(storage);
         undecidedUntil.put(storage, clock.nowNanos() + UNDECIDED_NANOS);
         return news;
+    }
+
+    /** For a difference that may go unrecorded for long, because the lock manager runs release 0.5. */
+    void withholdUntilCompared(Storage storage) {
+        if (storage == Storage.DISK) {
+            origins.suspectDisk();
+        } else {
+            suspected.add(storage);
+        }
+        unrecorded = true;
     }
 
     /** A full comparison found a difference, and lost the lead before that was recorded. */
@@ -140,6 +153,8 @@ final class Doubts {
     boolean wantsComparison() {
         return unrecorded
                 || origins.isDiskSuspect()
+                || standing.stream()
+                        .anyMatch(dispute -> noted.about(dispute.table()).isEmpty())
                 || standing.stream().anyMatch(dispute -> !dispute.nodes().contains(logs.name()));
     }
 
@@ -180,7 +195,7 @@ final class Doubts {
         suspected.forEach(
                 storage -> kinds.put(storage, explain(storage, "their checksum differs from another node's")));
         if (origins.isDiskSuspect()) {
-            kinds.put(Storage.DISK, explain(Storage.DISK, "they come from a disk that was later found to be wrong"));
+            kinds.put(Storage.DISK, explain(Storage.DISK, "they were found to differ from another node's"));
         }
         Quarantine quarantine = new Quarantine(tables, kinds, isRecorded(Storage.DISK));
         engine.memory().tables().setQuarantine(quarantine);
@@ -194,7 +209,10 @@ final class Doubts {
 
     private String explain(Storage storage, String why) {
         return logs.name() + " withholds its " + Judge.label(storage)
-                + " tables until they have been compared, because " + why;
+                + " tables until they have been compared, because " + why
+                + (logs.featureLevel() < FeatureLevel.RELEASE_0_6
+                        ? ". A lock manager of release 0.5 cannot end this wait, so upgrade that node first"
+                        : "");
     }
 
     private String explain(Dispute dispute, String table) {

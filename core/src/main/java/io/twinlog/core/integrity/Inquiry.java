@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** Asks every seat for its checksum at one place, after two nodes have disagreed there. It takes a majority of both the seats and the witnesses to decide. */
 final class Inquiry {
@@ -44,7 +43,7 @@ final class Inquiry {
         }
     }
 
-    Outcome poll(long now, @Nullable String ownOrigin) {
+    Outcome poll(long now, String ownOrigin) {
         List<Seat> seats = logs.seats();
         boolean asking = now >= askAt;
         if (asking) {
@@ -57,7 +56,7 @@ final class Inquiry {
                     seat.name().equals(logs.name()) ? new Note.Answer(own, ownOrigin) : answers.get(seat.address());
             if (answer != null) {
                 any = Optional.of(answer.reading().sum());
-                vote.add(answer.reading().sum(), Vote.originOf(seat.name(), own.storage(), answer.origin()));
+                vote.add(answer.reading().sum(), answer.origin());
             } else if (asking) {
                 logs.send(seat.address(), Lane.CONTROL, new Note.Question(own).encode());
             }

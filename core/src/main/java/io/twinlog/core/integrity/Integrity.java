@@ -3,7 +3,6 @@ package io.twinlog.core.integrity;
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.engine.Engine;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Ports;
@@ -117,7 +116,8 @@ public final class Integrity {
         if (!Seat.names(logs.seats()).contains(seat)) {
             throw ErrorCode.BAD_REQUEST.failure("there is no seat " + Failure.quote(seat));
         }
-        if (logs.leadership() != 0 && checksums.disk.disputes().all().isEmpty()) {
+        if (logs.leadership() != 0
+                && checksums.disk.disputes().plus(doubts.noted()).all().isEmpty()) {
             throw ErrorCode.BAD_REQUEST.failure("no table is in dispute, so there is no seat to trust");
         }
         Verification joined = verificationToJoin();
@@ -261,7 +261,7 @@ public final class Integrity {
     }
 
     private void appeal(long now) {
-        if (now < appealAt || !doubts.wantsComparison() || logs.featureLevel() < FeatureLevel.RELEASE_0_6) {
+        if (now < appealAt || !doubts.wantsComparison()) {
             return;
         }
         appealAt = now + REPORT_PERIOD_NANOS;
@@ -309,7 +309,13 @@ public final class Integrity {
         }
         if (survey.stands() && !verdict.differing().isEmpty()) {
             boolean onDisk = verdict.differing().stream().anyMatch(TableRef::onDisk);
-            judge.convict(onDisk ? Storage.DISK : Storage.MEMORY, FULL_COMPARISON);
+            Storage storage = onDisk ? Storage.DISK : Storage.MEMORY;
+            if (hasDisk && verdict.scope() == Note.Scope.PARTIAL) {
+                // It comes from release 0.5, which lets a copy vote with its source.
+                verdict.differing().stream().map(TableRef::storage).distinct().forEach(doubts::withholdUntilCompared);
+            } else {
+                judge.convict(storage, FULL_COMPARISON);
+            }
         } else if (survey.stands() && verdict.scope() != Note.Scope.PARTIAL) {
             origins.onCompared(verdict.scope() == Note.Scope.CLEAN);
             doubts.onCompared(verdict.scope() == Note.Scope.CLEAN);

@@ -18,8 +18,12 @@ sealed interface Mark {
      */
     record Routine(Slice slice, Reading memory, @Nullable Reading disk) implements Mark {}
 
-    /** One step of a full comparison. They are numbered from zero. */
-    record Step(long verification, long number, Slice slice, boolean last) implements Mark {}
+    /**
+     * One step of a full comparison. They are numbered from zero.
+     *
+     * @param wantsOrigins false if the lock manager runs release 0.5
+     */
+    record Step(long verification, long number, Slice slice, boolean last, boolean wantsOrigins) implements Mark {}
 
     default byte[] encode() {
         ByteSink out = new ByteSink();
@@ -36,7 +40,7 @@ sealed interface Mark {
                         .write(out.writeByte(STEP)
                                 .writeLong(step.verification())
                                 .writeVarLong(step.number()));
-                out.writeBoolean(step.last());
+                out.writeBoolean(step.last()).writeBoolean(step.wantsOrigins());
             }
         }
         return out.toByteArray();
@@ -48,7 +52,13 @@ sealed interface Mark {
         return switch (kind) {
             case ROUTINE ->
                 new Routine(Slice.decode(in), Reading.read(in), in.hasRemaining() ? Reading.read(in) : null);
-            case STEP -> new Step(in.readLong(), in.readVarLong(), Slice.decode(in), in.readBoolean());
+            case STEP ->
+                new Step(
+                        in.readLong(),
+                        in.readVarLong(),
+                        Slice.decode(in),
+                        in.readBoolean(),
+                        in.hasRemaining() && in.readBoolean());
             default -> throw new MalformedException("the memory log has a mark of kind " + kind);
         };
     }

@@ -19,9 +19,11 @@ sealed interface Note {
     int FINDINGS = 2;
     int VERDICT = 3;
 
-    // These belong to feature level 5, as do the origin in an answer and the scope in a verdict.
+    /** Only for a lock manager that asks for it. Release 0.5 passes over an answer's origin and a verdict's scope. */
     int FINDINGS_WITH_ORIGINS = 4;
-    int APPEAL = 5;
+
+    /** An appeal is sent as a verdict with this id. No comparison has it, so release 0.5 takes no notice. */
+    long APPEAL = 0;
 
     /** Gives the sender's checksum, and asks for the receiver's at the same place. */
     record Question(Reading reading) implements Note {}
@@ -60,7 +62,7 @@ sealed interface Note {
 
     /** What a full comparison has shown. */
     enum Scope {
-        /** Too few seats were compared, or the result could not be recorded. */
+        /** Too few seats were compared, or the result was not recorded. Release 0.5 records none. */
         PARTIAL,
         /** A majority was compared, and every difference is recorded as a dispute. */
         RECORDED,
@@ -81,7 +83,7 @@ sealed interface Note {
                     out.writeString(answer.origin());
                 }
             }
-            case Appeal _ -> out.writeByte(APPEAL);
+            case Appeal _ -> out.writeByte(VERDICT).writeLong(APPEAL).writeList(List.of(), TableRef::write);
             case Findings findings -> {
                 out.writeByte(findings.diskOrigin() == null ? FINDINGS : FINDINGS_WITH_ORIGINS)
                         .writeLong(findings.verification())
@@ -115,7 +117,6 @@ sealed interface Note {
         return switch (kind) {
             case QUESTION -> new Question(Reading.read(in));
             case ANSWER -> new Answer(Reading.read(in), in.hasRemaining() ? in.readString() : null);
-            case APPEAL -> new Appeal();
             case FINDINGS, FINDINGS_WITH_ORIGINS ->
                 new Findings(
                         in.readLong(),
@@ -126,11 +127,13 @@ sealed interface Note {
                         kind == FINDINGS ? null : in.readString(),
                         kind == FINDINGS ? null : in.readString(),
                         readTallies(in));
-            case VERDICT ->
-                new Verdict(
+            case VERDICT -> {
+                Verdict verdict = new Verdict(
                         in.readLong(),
                         in.readList(TableRef::read),
                         in.hasRemaining() ? in.readEnum(Scope.values()) : Scope.PARTIAL);
+                yield verdict.verification() == APPEAL ? new Appeal() : verdict;
+            }
             default -> throw new MalformedException("there is no note of kind " + kind);
         };
     }

@@ -3,14 +3,12 @@ package io.twinlog.core.integrity;
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.cluster.Provenance;
 import io.twinlog.core.cluster.Seat;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.Store;
 import io.twinlog.protocol.Storage;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Whose witness this node's tables are in a {@link Vote}. A copy of the disk tables stands for its source until a full
@@ -38,17 +36,18 @@ final class Origins {
         this.checksums = checksums;
     }
 
-    /** Null while some node may be too old to read it. */
-    @Nullable
     String of(Storage storage) {
-        if (logs.featureLevel() < FeatureLevel.RELEASE_0_6) {
-            return null;
-        }
         return storage == Storage.DISK ? disk.origin() : memoryCopied ? Vote.UNKNOWN_ORIGIN : logs.name();
     }
 
     boolean isDiskSuspect() {
         return disk.suspect();
+    }
+
+    /** It lasts through restarts, until a full comparison. */
+    void suspectDisk() {
+        disk = new Provenance(disk.origin(), true);
+        tables.write(Provenance.markSuspect(), true, () -> {});
     }
 
     void readDisk(Runnable done) {

@@ -26,6 +26,7 @@ final class Survey {
     private long steps;
     private long pages;
     private boolean memoryRead;
+    private boolean tellsOrigins;
     private boolean diskBegun;
     private boolean diskRead;
 
@@ -42,6 +43,7 @@ final class Survey {
         }
         add(new TableRef(step.slice().tableId(), false), tally);
         memoryRead = step.last();
+        tellsOrigins = step.wantsOrigins();
         finishIfRead();
     }
 
@@ -118,8 +120,8 @@ final class Survey {
                 stage,
                 steps + pages,
                 divergences,
-                origins.of(Storage.MEMORY),
-                origins.of(Storage.DISK),
+                tellsOrigins ? origins.of(Storage.MEMORY) : null,
+                tellsOrigins ? origins.of(Storage.DISK) : null,
                 stands() ? tallies : Map.of());
     }
 }

@@ -42,7 +42,6 @@ final class Verification {
     private final Doubts doubts;
     private final Survey own;
     private final long begunAt;
-    private final boolean keepsDisputes;
     /** Those that are compared. A seat may have another by the end. */
     private final Map<String, Long> disks;
 
@@ -67,7 +66,6 @@ final class Verification {
         this.doubts = doubts;
         this.own = own;
         this.begunAt = now;
-        this.keepsDisputes = logs.featureLevel() >= FeatureLevel.RELEASE_0_6;
         this.disks = logs.diskIds();
         this.stepAt = now;
         this.names = TableNames.of(schema);
@@ -102,7 +100,7 @@ final class Verification {
         if (result == null || scope == null) {
             return null;
         }
-        boolean binding = scope != Note.Scope.PARTIAL || !keepsDisputes;
+        boolean binding = scope != Note.Scope.PARTIAL;
         return new Note.Verdict(id, binding ? result.outvotedIn(node) : List.of(), scope);
     }
 
@@ -132,8 +130,8 @@ final class Verification {
             announce(false, "the lock manager changed");
         } else if (result != null
                 || (now - begunAt >= SHORTEST_NANOS && nodes().noneMatch(node -> isAwaited(node, now)))) {
-            if (!keepsDisputes || marker.record(judge().disputes())) {
-                announce(keepsDisputes, "it got no further");
+            if (marker.record(id, judge().disputes())) {
+                announce(true, "it got no further");
             }
         } else if (slice != null) {
             if (now < stepAt) {
@@ -153,7 +151,7 @@ final class Verification {
         Slice now = existing == null ? new Slice(Integer.MAX_VALUE, null, 0) : existing;
         Slice.Content content = now.read(tail);
         slice = existing == null ? null : now.next(content, tail);
-        Mark.Step step = new Mark.Step(id, steps++, now, slice == null);
+        Mark.Step step = new Mark.Step(id, steps++, now, slice == null, true);
         own.take(step, content.tally());
         return step;
     }
@@ -175,7 +173,7 @@ final class Verification {
                     logs.name(),
                     marker.disputes(),
                     trusted,
-                    keepsDisputes && logs.status().mayLoseOne());
+                    logs.status().mayLoseOne());
             result = new Comparison(terms, findings, names);
         }
         return result;
@@ -187,12 +185,15 @@ final class Verification {
         if (scope == Note.Scope.CLEAN && !disks.equals(logs.diskIds())) {
             scope = Note.Scope.RECORDED;
         }
-        if (keepsDisputes && !recorded && !compared.disputes().equals(marker.disputes())) {
+        if (!recorded && !compared.disputes().equals(marker.disputes())) {
             doubts.onUnrecorded();
         }
         // A node that has restarted, or whose lock manager has, never gets the verdict that it was waiting for.
+        // Below level 5 it could not tell this note from one of release 0.5, so there it appeals instead.
         disks.forEach((seat, disk) -> {
-            if (Objects.requireNonNull(verdictOn(seat)).differing().stream().anyMatch(TableRef::onDisk)) {
+            if (logs.featureLevel() >= FeatureLevel.RELEASE_0_6
+                    && Objects.requireNonNull(verdictOn(seat)).differing().stream()
+                            .anyMatch(TableRef::onDisk)) {
                 logs.noteOutvoted(seat, disk);
             }
         });

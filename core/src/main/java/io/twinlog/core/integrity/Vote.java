@@ -1,6 +1,5 @@
 package io.twinlog.core.integrity;
 
-import io.twinlog.protocol.Storage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,13 +19,9 @@ final class Vote<T> {
         absent = seats;
     }
 
-    /** Below feature level 5 no seat tells its origin, so any disk may be a copy of another. */
-    static String originOf(String seat, Storage storage, @Nullable String told) {
-        return told != null ? told : storage == Storage.DISK ? UNKNOWN_ORIGIN : seat;
-    }
-
-    void add(T value, String origin) {
-        origins.computeIfAbsent(value, _ -> new ArrayList<>()).add(origin);
+    /** @param origin null if the seat runs release 0.5, which does not know whether it has a copy */
+    void add(T value, @Nullable String origin) {
+        origins.computeIfAbsent(value, _ -> new ArrayList<>()).add(origin == null ? UNKNOWN_ORIGIN : origin);
         absent--;
     }
 

@@ -12,4 +12,9 @@ public final class StoreKeys {
     public static final byte STORE = (byte) 0xff;
 
     private StoreKeys() {}
+
+    /** It is loaded with the engine's part, but lies outside it, since release 0.5 refuses an unknown key there. */
+    public static byte[] disputes() {
+        return new byte[] {CLUSTER, 'u'};
+    }
 }

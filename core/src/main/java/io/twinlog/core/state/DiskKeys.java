@@ -13,7 +13,6 @@ public final class DiskKeys {
     static final byte OUTBOX = 'b';
     static final byte OUTCOME = 'o';
     static final byte TIME = 'w';
-    static final byte DISPUTES = 'q';
     static final byte FORMER = 'p';
 
     private static final int ROW_PREFIX = 1 + Integer.BYTES;

@@ -2,23 +2,25 @@ package io.twinlog.core.state;
 
 import io.twinlog.core.memory.MemoryTable;
 import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.port.StoreKeys;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Value;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The tables in which nodes were found to differ, until all seats have been found the same again. The disk log holds this
  * record. The lock manager repeats it in a row of {@link TableRef#NOTES}, which reaches replicas and goes with every copy.
- * Both belong to feature level 5.
+ * Release 0.5 carries the row along unread, and passes over the record. So a disk that it has used may have none, or an old one.
  */
 public record Disputes(List<Dispute> all) {
     public static final Disputes NONE = new Disputes(List.of());
 
     /** Its key in the table store. */
-    public static final byte[] KEY = DiskKeys.state(DiskKeys.DISPUTES).toByteArray();
+    public static final byte[] KEY = StoreKeys.disputes();
 
     private static final byte[] NOTE = Keys.encode(List.of(Value.of(-10), Value.of(0)));
 
@@ -40,6 +42,14 @@ public record Disputes(List<Dispute> all) {
 
     public Optional<Dispute> about(TableRef table) {
         return all.stream().filter(dispute -> dispute.table().equals(table)).findFirst();
+    }
+
+    /** Adds those that are about other tables. */
+    public Disputes plus(Disputes others) {
+        return new Disputes(Stream.concat(
+                        all.stream(),
+                        others.all.stream().filter(other -> about(other.table()).isEmpty()))
+                .toList());
     }
 
     /** What is left after a reset. */

@@ -12,8 +12,6 @@ import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Mirror;
 import io.twinlog.core.integrity.VerifyReport;
 import io.twinlog.core.integrity.VerifyReport.Outcome;
-import io.twinlog.core.node.NodeSettings;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.state.DiskKeys;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.world.Disk;
@@ -33,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DisputeTest extends TamperedCluster {
     private static final String LAST_ROW = "row999";
     private static final String RIGHT = "x".repeat(200);
-    private static final String REFUSED = "refused";
+    static final String REFUSED = "refused";
 
     @BeforeEach
     @Override
@@ -77,36 +75,6 @@ class DisputeTest extends TamperedCluster {
     }
 
     @Test
-    void aCopyFromBeforeTheUpgradeIsNoWitnessOfItsOwn() {
-        SimulatedNode right = copyAWrongDiskAtLevel4();
-        for (SimulatedNode node : cluster.nodes()) {
-            node.setSettings(new NodeSettings(
-                    node.settings().cluster().withHighestLevel(FeatureLevel.HIGHEST),
-                    node.settings().engine()));
-            restart(node);
-        }
-        cluster.await(
-                "the level rises",
-                () -> cluster.nodes().stream()
-                        .allMatch(node -> node.node().cluster().featureLevel() == FeatureLevel.HIGHEST));
-
-        assertThat(cluster.verify().outcome()).isEqualTo(Outcome.DIFFERS);
-        expectWait(DISK);
-        trust(right);
-        expectRepair(DISK);
-    }
-
-    @Test
-    void belowLevel5ACopyGivesAWrongRowNoMajority() {
-        SimulatedNode right = copyAWrongDiskAtLevel4();
-        VerifyReport report = cluster.verify();
-        cluster.runFor(SECOND);
-        assertThat(status(right).divergences()).as("rebuilds of the right seat").isZero();
-        assertThat(report.outcome()).isEqualTo(Outcome.DIFFERS);
-        assertThat(report.nodes().getFirst().detail()).contains("none is rebuilt", "feature level 5");
-    }
-
-    @Test
     @KnownBug(journal = "a-mirror-keeps-a-wrong-row", failsWith = "the mirror's row after the repair")
     void aMirrorForgetsTheWrongRowThatItListed() {
         SimulatedNode wrong = follower();
@@ -124,12 +92,6 @@ class DisputeTest extends TamperedCluster {
         cluster.runFor(10 * SECOND);
         cluster.await("the mirror follows", mirror::isFollowing);
         assertThat(text.apply(mirror)).as("the mirror's row after the repair").isEqualTo(RIGHT);
-    }
-
-    private SimulatedNode copyAWrongDiskAtLevel4() {
-        cluster.close();
-        startWith(settings -> settings.with(SHORT_DISK_LOG).withHighestLevel(FeatureLevel.RELEASE_0_5));
-        return copyAWrongDisk();
     }
 
     @Test
@@ -260,20 +222,20 @@ class DisputeTest extends TamperedCluster {
     }
 
     /** Leaves a wrong seat and its copy against the right seat, which it returns. */
-    private SimulatedNode copyAWrongDisk() {
+    SimulatedNode copyAWrongDisk() {
         SimulatedNode right = cluster.awaitLeader();
         changeLastDiskRow(seatsExcept(right).getFirst());
         replaceDisk(seatsExcept(right).getLast());
         return right;
     }
 
-    private SimulatedNode tieTheDiskTable() {
+    SimulatedNode tieTheDiskTable() {
         SimulatedNode right = copyAWrongDisk();
         assertThat(cluster.verify().outcome()).isEqualTo(Outcome.DIFFERS);
         return right;
     }
 
-    private void expectWait(String table) {
+    void expectWait(String table) {
         for (SimulatedNode node : cluster.nodes()) {
             assertThat(read(node, table)).as("a read on %s", node).isEqualTo(REFUSED);
             assertThat(status(node).waitingFor()).contains("table " + table + " waits", "verify --trust");
@@ -287,7 +249,7 @@ class DisputeTest extends TamperedCluster {
     }
 
     /** No node gives the wrong row meanwhile, and all give the right one in the end. */
-    private void expectRepair(String table) {
+    void expectRepair(String table) {
         long deadline = cluster.world().now() + 120 * SECOND;
         do {
             assertThat(cluster.world().now())
@@ -315,7 +277,7 @@ class DisputeTest extends TamperedCluster {
         cluster.runFor(SECOND);
     }
 
-    private String read(SimulatedNode node, String table) {
+    String read(SimulatedNode node, String table) {
         return cluster.await(db.onNode(node.seat().address())
                 .withTimeout(Duration.ofMillis(500))
                 .reads()
@@ -323,14 +285,14 @@ class DisputeTest extends TamperedCluster {
                 .handle((row, error) -> error == null ? row.orElseThrow().getString("text") : REFUSED));
     }
 
-    private void trust(SimulatedNode seat) {
+    void trust(SimulatedNode seat) {
         SimulatedNode.Life judge = cluster.awaitLeader().life();
         CompletableFuture<VerifyReport> report = new CompletableFuture<>();
         judge.task().deliver(() -> judge.node().integrity().verifyTrusting(seat.name(), report::complete));
         cluster.await(report);
     }
 
-    private void changeLastDiskRow(SimulatedNode node) {
+    void changeLastDiskRow(SimulatedNode node) {
         Map.Entry<byte[], byte[]> row = lastDiskRow(node, table(DISK).id());
         node.tableDisk().tamper(row.getKey(), changed(row.getValue()));
     }
@@ -341,7 +303,7 @@ class DisputeTest extends TamperedCluster {
         startAgain(node);
     }
 
-    private void restart(SimulatedNode node) {
+    void restart(SimulatedNode node) {
         node.kill();
         startAgain(node);
     }
@@ -352,7 +314,7 @@ class DisputeTest extends TamperedCluster {
         cluster.runFor(SECOND);
     }
 
-    private List<SimulatedNode> seatsExcept(SimulatedNode node) {
+    List<SimulatedNode> seatsExcept(SimulatedNode node) {
         return cluster.nodesExcept(List.of(node, replica));
     }
 }

@@ -140,20 +140,12 @@ class DivergenceTest extends TamperedCluster {
     }
 
     @Test
-    void belowLevel5ADiskWhoseChecksumDiffersIsReportedAndLeftToTheOperator() {
+    void belowLevel5ADiskWhoseChecksumDiffersIsRebuiltToo() {
         cluster.close();
         startWith(settings -> settings.withHighestLevel(FeatureLevel.LOWEST_LIVE));
         SimulatedNode victim = follower();
         storeAnotherRowThanTheLogHolds(victim);
-        cluster.runFor(3 * SECOND);
-        assertThat(victim.tableDisk().kept()).as("disks given up").isEmpty();
-        assertThat(status(victim).disputed()).isTrue();
-
-        victim.kill();
-        victim.disks().forEach(Disk::wipe);
-        victim.start();
-        cluster.awaitReady(cluster.nodes());
-        assertThat(cluster.verify().outcome()).isEqualTo(VerifyReport.Outcome.SAME);
+        expectRebuildOf(victim);
     }
 
     @Test

@@ -8,7 +8,6 @@ import io.twinlog.core.cluster.messages.Boots;
 import io.twinlog.core.cluster.messages.DiskReport;
 import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.core.cluster.messages.Sighting;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Position;
@@ -84,15 +83,14 @@ final class BootCheck {
         return witnesses().stream().anyMatch(this::remembersVerdict);
     }
 
-    /** Whether that verdict was carried out, so that this is a copy from some time before. Only level 5 can hold it in doubt. */
+    /** Whether that verdict was carried out, so that this is a copy from some time before. */
     boolean rebuiltSinceOutvoted() {
-        return context.levels.current() >= FeatureLevel.RELEASE_0_6
-                && witnesses().stream()
-                        .filter(this::remembersVerdict)
-                        .map(peer -> peer.report().disk().configuration())
-                        .filter(voters -> !voters.contains(disk))
-                        .flatMap(voters -> voters.voters().stream())
-                        .anyMatch(voter -> voter.seat().equals(disk.seat()) && !voter.equals(Roster.dead(disk.seat())));
+        return witnesses().stream()
+                .filter(this::remembersVerdict)
+                .map(peer -> peer.report().disk().configuration())
+                .filter(voters -> !voters.contains(disk))
+                .flatMap(voters -> voters.voters().stream())
+                .anyMatch(voter -> voter.seat().equals(disk.seat()) && !voter.equals(Roster.dead(disk.seat())));
     }
 
     private boolean remembersVerdict(Peer peer) {

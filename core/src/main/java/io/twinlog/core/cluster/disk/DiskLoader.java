@@ -62,7 +62,7 @@ final class DiskLoader {
         logStore.get(
                 logKeys,
                 log -> tableStore.get(
-                        List.of(DiskTables.APPLIED, DiskTables.HEADER, DiskTables.CONDEMNED),
+                        List.of(DiskTables.APPLIED, DiskTables.HEADER, StoreKeys.disputes(), DiskTables.CONDEMNED),
                         tables -> readRows(log, tables)));
     }
 
@@ -73,11 +73,13 @@ final class DiskLoader {
                 ? Long.MAX_VALUE
                 : decode(log.get(7), ByteSource::readLong).orElse(0L);
         byte[] engineEnd = {StoreKeys.ENGINE + 1};
+        List<StoredRow> state = new ArrayList<>();
+        tables.get(2).ifPresent(disputes -> state.add(new StoredRow(StoreKeys.disputes(), disputes)));
         scan(
                 tableStore,
                 new byte[] {StoreKeys.ENGINE},
                 engineEnd,
-                new ArrayList<>(),
+                state,
                 _ -> false,
                 engine -> scan(
                         logStore,

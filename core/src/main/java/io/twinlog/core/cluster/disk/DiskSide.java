@@ -17,6 +17,7 @@ import io.twinlog.core.cluster.messages.RaftCodec;
 import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.core.cluster.messages.Vouching;
 import io.twinlog.core.port.Coverage;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.WriteBatch;
@@ -279,9 +280,25 @@ public final class DiskSide {
         witness.noteOutvoted(seat, diskId);
     }
 
+    /** Below level 5 a remembered verdict may come from release 0.5, which lets a copy vote with its source. */
+    private boolean verdictsBind() {
+        return context.levels.current() >= FeatureLevel.RELEASE_0_6;
+    }
+
+    /** The seats hold a verdict against a disk's id for good, so the disk keeps its content under a new one. */
+    private void rejoinAsSuspect() {
+        LOG.warn(
+                "This node's disk was outvoted. It keeps its tables until they are compared, and rejoins as a new voter");
+        endBoot();
+        identity = null;
+        trust.forgetEra();
+        Runnable rejoin = () -> begin(Identity.stranger(context.newId(), context.charter()));
+        context.ports.tableStore().write(Provenance.markSuspect(), true, life.during(rejoin));
+    }
+
     /** Whether the disk is in use although another seat remembers a verdict against it. */
     public boolean outvoted() {
-        return member != null && bootCheck != null && bootCheck.outvoted();
+        return member != null && bootCheck != null && verdictsBind() && bootCheck.outvoted();
     }
 
     public void onCheckpointPull(String from, CheckpointPull pull) {
@@ -387,7 +404,10 @@ public final class DiskSide {
         witness.review(log.configuration());
         Identity own = Objects.requireNonNull(identity);
         String exposure = bootCheck.exposure(log.last());
-        if (member == null && !trust.forked() && bootCheck.outvoted() && !bootCheck.rebuiltSinceOutvoted()) {
+        boolean outvoted = !trust.forked() && bootCheck.outvoted() && !bootCheck.rebuiltSinceOutvoted();
+        if (outvoted && !verdictsBind()) {
+            rejoinAsSuspect();
+        } else if (outvoted && member == null) {
             // A disk that was only barred could be put back to work, as an old copy is.
             giveUpKeepingFiles(OUTVOTED);
         } else if (trust.barred()) {
