@@ -361,7 +361,8 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [After a restore, a new Java client kept to the seat that was left behind](a-new-client-keeps-to-the-seat-left-behind.md) | Fixed |
 | [After 31 amendments, the era of former seats prevailed](a-long-lineage-forgets-its-seats.md) | Fixed |
 | [No command ended the wait for a seat that had moved](a-wait-for-a-moved-seat.md) | Fixed |
-| [A copy that 0.5.0 made outvoted the right seat](copies-from-before-level-5.md) | Partly fixed |
+| [A copy that 0.5.0 made outvoted the right seat](copies-from-before-level-5.md) | Fixed |
+| [Below feature level 5, disks that differed went on serving](differing-disks-serve-below-level-5.md) | Fixed |
 | [`verify --trust` did not end the wait](trust-does-not-end-the-wait.md) | Fixed |
 | [Nodes kept credentials that came from wrong rows](credentials-outlive-their-wrong-rows.md) | Fixed |
 | [`mayLoseOne` became true just before a damaged disk gave up its vote](a-damaged-disk-counts-as-spare.md) | Fixed |
