@@ -45,5 +45,5 @@ Rebuilding in turn [lost earlier](bugs/two-verdicts-end-the-cluster.md), because
 ## Limits
 
 - A tie stops a table that two of three seats may hold correctly. That happens if one of two independent disks goes wrong before any clean `verify` has followed a copy of the other.
-- A client is not told that it has read a wrong row, so a mirror that listed one [keeps it](bugs/a-mirror-keeps-a-wrong-row.md).
+- A client is not told that it has read a wrong row. Only watches and mirrors [get a gap](bugs/a-mirror-keeps-a-wrong-row.md).
 - If no seat is right in every table, the tables that the lock manager withholds take no writes.

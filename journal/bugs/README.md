@@ -374,5 +374,5 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Slow relays held the log to the pace of their own links](slow-relays-set-the-pace.md) | Fixed |
 | [A full heap left an embedded node's folder locked](a-full-heap-leaves-a-store-locked.md) | Fixed |
 | [A repeated `revoke` waited for no node](a-repeated-revoke-waits-for-nobody.md) | Fixed |
-| [A mirror keeps a wrong row after the cluster has repaired it](a-mirror-keeps-a-wrong-row.md) | Open |
+| [A mirror kept a wrong row after the cluster had repaired it](a-mirror-keeps-a-wrong-row.md) | Fixed |
 | [A node stopped itself during a failover](a-node-stopped-itself-in-a-failover.md) | Open |

@@ -21,7 +21,6 @@ import io.twinlog.core.port.Clock;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.port.Threads;
 import io.twinlog.core.state.DiskState;
-import io.twinlog.core.state.Disputes;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.watches.Watches;
 import io.twinlog.core.worker.Desk;
@@ -381,9 +380,9 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         return ifLeading(manager -> manager.mark(mark, committed));
     }
 
-    /** Puts the disputes in the memory log. Returns false if this node is not the lock manager. */
-    public boolean note(Disputes disputes) {
-        return ifLeading(manager -> manager.note(disputes));
+    /** Makes a write to the notes. Returns false if this node is not the lock manager. */
+    public boolean note(byte[] write) {
+        return ifLeading(manager -> manager.note(write));
     }
 
     public void forgetCachedDiskRows() {

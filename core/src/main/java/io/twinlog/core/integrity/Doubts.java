@@ -28,6 +28,8 @@ final class Doubts {
     /** Checksums that have not differed for this long differ anew. */
     private static final long UNDECIDED_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+    final Invalidations invalidations;
+
     private final Logs logs;
     private final Clock clock;
     private final Engine engine;
@@ -53,10 +55,20 @@ final class Doubts {
         this.engine = engine;
         this.disk = disk;
         this.origins = origins;
+        this.invalidations = new Invalidations(logs, clock, engine);
     }
 
     Disputes noted() {
         return noted;
+    }
+
+    /** As {@link #readNote}, for tables that have followed the log since it was last read. */
+    void followNote() {
+        List<Dispute> before = noted.all();
+        readNote();
+        noted.all().stream()
+                .filter(dispute -> !before.contains(dispute))
+                .forEach(dispute -> invalidations.onDifference(dispute.table().storage()));
     }
 
     /** Shuts the gate. */

@@ -149,7 +149,8 @@ public final class Integrity {
     /** Call this while the memory tables are whole and stand exactly at the mark. */
     public void onMark(byte[] encoded) {
         MemoryState state = engine.memory();
-        doubts.readNote();
+        doubts.followNote();
+        doubts.invalidations.readNotes();
         switch (Mark.decode(encoded)) {
             case Mark.Routine mark -> {
                 checksums.takeAtMark(
@@ -203,6 +204,11 @@ public final class Integrity {
                 }
             }
             case Note.Appeal _ -> onAppeal(from);
+            case Note.Invalidate wanted -> {
+                if (logs.leadership() != 0) {
+                    doubts.invalidations.onDifference(wanted.storage());
+                }
+            }
             case Note.Verdict verdict -> verdicts.add(verdict);
             case Note.Findings findings ->
                 verdictOn(findings, from).ifPresent(verdict -> logs.send(from, Lane.CONTROL, verdict.encode()));
@@ -237,6 +243,11 @@ public final class Integrity {
         appeal(now);
         Marker current = currentMarker(now);
         boolean marked = current != null && current.poll(now);
+        if (current == null) {
+            doubts.invalidations.askLockManager();
+        } else if (engine.isWhole() && !judge.isInquiring()) {
+            marked |= current.invalidate(doubts.invalidations.owed());
+        }
         if (current != null
                 && engine.isWhole()
                 && (verification == null || !verification.isRunning())

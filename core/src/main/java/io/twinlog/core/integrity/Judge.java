@@ -66,8 +66,11 @@ final class Judge {
     }
 
     private boolean inquireIfDifferent(Reading own, Reading theirs) {
-        if (own.sum() != theirs.sum()) {
-            inquiries.computeIfAbsent(own.storage(), _ -> new Inquiry(logs, own, clock.nowNanos()));
+        if (own.sum() != theirs.sum() && !inquiries.containsKey(own.storage())) {
+            inquiries.put(own.storage(), new Inquiry(logs, own, clock.nowNanos()));
+            if (!doubts.isUndecided(own.storage()) && !doubts.isRecorded(own.storage())) {
+                doubts.invalidations.onDifference(own.storage());
+            }
         }
         return own.sum() != theirs.sum();
     }
@@ -110,6 +113,7 @@ final class Judge {
         divergences++;
         lastDivergence = "the " + label(storage) + " tables differed from a majority's in " + evidence;
         LOG.error("This node has diverged: {}. It stops serving, and is rebuilt from the others", lastDivergence);
+        doubts.invalidations.onDifference(storage);
         onDiverged.run();
         checksums.forgetMemory();
         forget(Storage.MEMORY);
@@ -117,6 +121,10 @@ final class Judge {
         if (storage == Storage.DISK) {
             logs.rebuildDisk(lastDivergence);
         }
+    }
+
+    boolean isInquiring() {
+        return !inquiries.isEmpty();
     }
 
     long divergences() {

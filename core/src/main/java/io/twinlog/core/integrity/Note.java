@@ -4,6 +4,7 @@ import io.twinlog.core.state.TableRef;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Storage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,11 @@ sealed interface Note {
     /** An appeal is sent as a verdict with this id. No comparison has it, so release 0.5 takes no notice. */
     long APPEAL = 0;
 
+    /** Likewise. */
+    long INVALIDATE_MEMORY = 2;
+
+    long INVALIDATE_DISK = 4;
+
     /** Gives the sender's checksum, and asks for the receiver's at the same place. */
     record Question(Reading reading) implements Note {}
 
@@ -33,6 +39,9 @@ sealed interface Note {
 
     /** Asks the lock manager for a full comparison. */
     record Appeal() implements Note {}
+
+    /** Asks the lock manager for an {@link io.twinlog.core.state.Invalidation}. */
+    record Invalidate(Storage storage) implements Note {}
 
     enum Stage {
         READING,
@@ -84,6 +93,10 @@ sealed interface Note {
                 }
             }
             case Appeal _ -> out.writeByte(VERDICT).writeLong(APPEAL).writeList(List.of(), TableRef::write);
+            case Invalidate(Storage storage) ->
+                out.writeByte(VERDICT)
+                        .writeLong(storage == Storage.DISK ? INVALIDATE_DISK : INVALIDATE_MEMORY)
+                        .writeList(List.of(), TableRef::write);
             case Findings findings -> {
                 out.writeByte(findings.diskOrigin() == null ? FINDINGS : FINDINGS_WITH_ORIGINS)
                         .writeLong(findings.verification())
@@ -132,7 +145,11 @@ sealed interface Note {
                         in.readLong(),
                         in.readList(TableRef::read),
                         in.hasRemaining() ? in.readEnum(Scope.values()) : Scope.PARTIAL);
-                yield verdict.verification() == APPEAL ? new Appeal() : verdict;
+                long id = verdict.verification();
+                if (id == INVALIDATE_MEMORY || id == INVALIDATE_DISK) {
+                    yield new Invalidate(id == INVALIDATE_DISK ? Storage.DISK : Storage.MEMORY);
+                }
+                yield id == APPEAL ? new Appeal() : verdict;
             }
             default -> throw new MalformedException("there is no note of kind " + kind);
         };

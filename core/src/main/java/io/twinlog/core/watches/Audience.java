@@ -1,12 +1,15 @@
 package io.twinlog.core.watches;
 
+import io.twinlog.core.state.Invalidation;
 import io.twinlog.core.state.MemoryEntry;
 import io.twinlog.core.state.OldRows;
 import io.twinlog.core.state.SchemaChange;
+import io.twinlog.core.state.TableRef;
 import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,8 +24,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Watches by table and key prefix. A write costs about one look-up for each column of its key, however many they are. */
 final class Audience {
-    /** What one entry holds for the watches. */
-    record News(Map<Group, List<Reply.Change>> changes, List<Alteration> alterations) {}
+    /**
+     * What one entry holds for the watches.
+     *
+     * @param invalidated the position of the last {@link Invalidation} of each kind of table
+     */
+    record News(Map<Group, List<Reply.Change>> changes, List<Alteration> alterations, Map<Storage, Long> invalidated) {}
 
     /** A change of the schema. The name is empty unless it drops a table. */
     record Alteration(long position, String droppedTable) {}
@@ -94,13 +101,15 @@ final class Audience {
 
     /** @param oldRows is asked only if a watched row of a memory table has changed */
     News read(byte[] entry, Supplier<OldRows> oldRows) {
-        News news = new News(new LinkedHashMap<>(), new ArrayList<>());
+        News news = new News(new LinkedHashMap<>(), new ArrayList<>(), new LinkedHashMap<>());
         Decoder decoder = new Decoder(oldRows);
         for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {
             for (Writes write = record.writes(); write.next(); decoder.pass(write)) {
                 Prefixes prefixes = tables.get(write.tableId());
                 if (prefixes != null) {
                     collect(record, write, decoder, prefixes, news);
+                } else if (write.tableId() == TableRef.NOTES.id()) {
+                    collectInvalidation(record, write, news);
                 }
             }
             SchemaChange change = record.schemaChange();
@@ -109,6 +118,14 @@ final class Audience {
             }
         }
         return news;
+    }
+
+    private static void collectInvalidation(MemoryEntry record, Writes write, News news) {
+        for (Invalidation kind : Invalidation.values()) {
+            if (kind.isWrittenBy(write)) {
+                news.invalidated.put(kind.storage, record.position());
+            }
+        }
     }
 
     private static void collect(MemoryEntry record, Writes write, Decoder decoder, Prefixes prefixes, News news) {

@@ -2,6 +2,7 @@ package io.twinlog.core.watches;
 
 import io.twinlog.core.state.OldRows;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Storage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,6 +69,7 @@ final class Cursor {
 
     void read(byte[] entry, Supplier<OldRows> oldRows, long lastPosition) {
         Audience.News news = audience.read(entry, oldRows);
+        news.invalidated().forEach(this::endInvalidated);
         // A batch has one set of column names, so it does not span a change of the schema.
         boolean alters = !news.alterations().isEmpty();
         if (alters) {
@@ -111,6 +113,16 @@ final class Cursor {
         heldBytes -= batch.bytes;
         if (!group.watches.isEmpty()) {
             output.send(List.copyOf(group.watches), batch.changes, batch.through);
+        }
+    }
+
+    /** It comes before the entry's changes, which would let a client resume beyond it on another node. */
+    private void endInvalidated(Storage storage, long position) {
+        flush();
+        for (Watch watch : watches()) {
+            if (watch.table.definition().storage() == storage && position > watch.position) {
+                output.end(watch, Reply.WatchEnd.GAP);
+            }
         }
     }
 

@@ -34,6 +34,7 @@ class EncodingTest {
                 new Note.Question(reading),
                 new Note.Answer(reading, origin),
                 new Note.Appeal(),
+                new Note.Invalidate(reading.storage()),
                 new Note.Findings(
                         random.nextLong(),
                         name(),

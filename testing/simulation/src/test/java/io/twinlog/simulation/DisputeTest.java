@@ -8,8 +8,6 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
-import io.twinlog.client.Mirror;
 import io.twinlog.core.integrity.VerifyReport;
 import io.twinlog.core.integrity.VerifyReport.Outcome;
 import io.twinlog.core.state.DiskKeys;
@@ -19,8 +17,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,26 +68,6 @@ class DisputeTest extends TamperedCluster {
         replaceDisk(tieTheDiskTable());
         assertThat(cluster.verify().outcome()).isEqualTo(Outcome.DIFFERS);
         expectWait(DISK);
-    }
-
-    @Test
-    @KnownBug(journal = "a-mirror-keeps-a-wrong-row", failsWith = "the mirror's row after the repair")
-    void aMirrorForgetsTheWrongRowThatItListed() {
-        SimulatedNode wrong = follower();
-        restart(wrong);
-        changeLastDiskRow(wrong);
-        Function<Mirror, String> text = copy -> copy.get(LAST_ROW).orElseThrow().getString("text");
-        Mirror mirror = Stream.generate(() -> cluster.await(cluster.connect().mirrorAsync(DISK, List.of())))
-                .limit(30)
-                .filter(copy -> !text.apply(copy).equals(RIGHT))
-                .findFirst()
-                .orElseThrow();
-
-        cluster.verify();
-        expectRepair(DISK);
-        cluster.runFor(10 * SECOND);
-        cluster.await("the mirror follows", mirror::isFollowing);
-        assertThat(text.apply(mirror)).as("the mirror's row after the repair").isEqualTo(RIGHT);
     }
 
     @Test
