@@ -12,7 +12,9 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.simulation.world.Uplink.Condition;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +91,32 @@ class SickMachineTest {
         cluster.nodes().forEach(sickness::strike);
         run(60 * SECOND);
         assertThat(leaders).hasSize(1);
+    }
+
+    @Test
+    void aLeaderSurvivesAFreezeAtEveryStepOfItsJudgement() {
+        SimulatedNode leader = start(3, Sickness.DELAY);
+        cluster.nodes().forEach(Sickness.DELAY::strike);
+        Set<List<String>> frozenAt = new HashSet<>(Set.of(List.of()));
+        for (int before = 0; frozenAt.size() > before; ) {
+            before = frozenAt.size();
+            int known = before;
+            run(4 * SECOND);
+            leader.life()
+                    .task()
+                    .freezeAtClockReadings(
+                            () -> frozenAt.size() == known && frozenAt.add(placeInCheckup()) ? 2 * SECOND : 0);
+            run(SECOND / 2);
+        }
+        assertThat(frozenAt).hasSizeGreaterThan(5);
+        assertThat(leaders).containsExactly(leader);
+    }
+
+    private static List<String> placeInCheckup() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.filter(frame -> frame.getClassName().endsWith(".Checkup"))
+                        .map(Object::toString)
+                        .toList());
     }
 
     /** The first followers' losses must not count towards the time for which the leader's have lasted. */

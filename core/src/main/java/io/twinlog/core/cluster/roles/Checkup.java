@@ -75,6 +75,9 @@ final class Checkup {
     /** This leader's own measures, each zero unless it is a symptom. */
     private Vitals own = new Vitals(0, 0, 0);
 
+    /** Found once for each judgement, since the process may be frozen half way through one. */
+    private List<Peer> followers = List.of();
+
     private double neededBytesPerNano;
     private @Nullable Symptom symptom;
     private long foundAt;
@@ -149,8 +152,9 @@ final class Checkup {
             probes.examine();
         }
         noteWork(now);
+        followers = answeringAt(now);
         Symptom found = null;
-        if (probes.examinedFor() >= SLICES * pace.slice() && followers().size() > 1) {
+        if (probes.examinedFor() >= SLICES * pace.slice() && followers.size() > 1) {
             own = new Vitals(lateness(now), delay(flow.isQueued(), now), loss(now));
             found = Stream.of(Symptom.values())
                     .filter(this::standsOut)
@@ -166,7 +170,7 @@ final class Checkup {
             tryLinks(flow, now);
         }
         Symptom shown = found;
-        if (shown == null || followers().stream().noneMatch(peer -> isBetter(peer, shown))) {
+        if (shown == null || followers.stream().noneMatch(peer -> isBetter(peer, shown))) {
             symptom = null;
         } else {
             foundAt = symptom == null ? now : foundAt;
@@ -180,14 +184,14 @@ final class Checkup {
     /** A full link looks sick, and an idle one healthy. So the followers are made to send what this leader does. */
     private void tryLinks(FlowControl flow, long now) {
         // While entries go directly and do not queue, a successor could get by with one copy of each.
-        int copies = flow.isQueued() || flow.flow().rotating() ? 1 : followers().size();
+        int copies = flow.isQueued() || flow.flow().rotating() ? 1 : followers.size();
         double sent = sentPerSecond.usual(now - SLICES * pace.slice(), Long.MAX_VALUE) / 1e9 / copies;
         int bytes = (int) Math.min(LinkTrial.MOST_BYTES, sent * pace.silence() / 2);
         boolean worthIt = bytes >= LEAST_TRIAL_BYTES;
         neededBytesPerNano = worthIt ? sent : 0;
         if (worthIt && now - triedAt > pace.quarantine() / 20) {
             triedAt = now;
-            for (Peer peer : followers()) {
+            for (Peer peer : followers) {
                 peer.path.triedBytesPerNano = 0;
                 context.send(peer.seat, Lane.CONTROL, new LinkTrial(bytes, 0));
             }
@@ -206,7 +210,7 @@ final class Checkup {
     }
 
     private long delay(boolean queued, long now) {
-        long delay = followers().stream()
+        long delay = followers.stream()
                 .mapToLong(peer -> lasting(queued ? peer.path.roundTrips::usual : peer.path.roundTrips::standing, now))
                 .min()
                 .orElseThrow();
@@ -227,7 +231,6 @@ final class Checkup {
      */
     private long loss(long now) {
         long since = Math.max(leadingSince, now - 2 * SLICES * pace.slice());
-        List<Peer> followers = followers();
         List<List<Long>> stalls = followers.stream()
                 .map(peer -> peer.path.roundTrips.stalls(since, 2 * pace.sluggish()))
                 .toList();
@@ -282,7 +285,7 @@ final class Checkup {
     /** What most of them are no worse than. One that has yet to tell counts as the worst. */
     private long usualAmongFollowers(Symptom of) {
         return median(
-                followers().stream()
+                followers.stream()
                         .map(peer -> peer.path.vitals())
                         .map(vitals -> vitals == null ? Long.MAX_VALUE : of.measure.applyAsLong(vitals)),
                 1);
@@ -294,10 +297,9 @@ final class Checkup {
         return sorted.isEmpty() ? 0 : sorted.get((sorted.size() - 1 + upper) / 2);
     }
 
-    private List<Peer> followers() {
-        long since = context.now() - pace.patience();
+    private List<Peer> answeringAt(long now) {
         return peers.present().stream()
-                .filter(peer -> peer.path.repliedAt() > since)
+                .filter(peer -> peer.path.repliedAt() > now - pace.patience())
                 .toList();
     }
 }

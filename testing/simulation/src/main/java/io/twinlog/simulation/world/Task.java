@@ -27,6 +27,8 @@ public final class Task implements Clock {
     private long alarmWanted = NEVER;
     private boolean alive = true;
     private boolean paused;
+    private LongSupplier freezes = () -> 0;
+    private long frozenNanos;
 
     @Nullable
     PeerPort peerPort;
@@ -67,6 +69,14 @@ public final class Task implements Clock {
 
     public void pause() {
         paused = true;
+    }
+
+    /**
+     * Freezes the process in the middle of a pass, as far as it can tell: each reading of its clock first jumps by the
+     * nanoseconds that this gives.
+     */
+    public void freezeAtClockReadings(LongSupplier nanos) {
+        freezes = nanos;
     }
 
     public void resume() {
@@ -156,7 +166,8 @@ public final class Task implements Clock {
 
     @Override
     public long nowNanos() {
-        return clockOrigin + host.steadyNanos();
+        frozenNanos += freezes.getAsLong();
+        return clockOrigin + host.steadyNanos() + frozenNanos;
     }
 
     @Override
