@@ -3,11 +3,17 @@ groups:
   - name: twinlog
     rules:
       - alert: TwinlogNoLockManager
-        expr: absent(twinlog_lock_manager == 1)
+        # A node that cannot judge the scraper's token says only whether it is ready, which it is not without a lock manager.
+        expr: absent(twinlog_lock_manager == 1) and absent(twinlog_ready == 1 unless twinlog_lock_manager)
         for: 30s
         labels: {severity: page}
         annotations:
           summary: Transactions are refused. `twinlog status` says what the cluster waits for.
+      - alert: TwinlogCredentialsUnconfirmed
+        expr: max(twinlog_credentials_unconfirmed) == 1
+        labels: {severity: page}
+        annotations:
+          summary: Only the root token works. Revoke what may have come back, and run `twinlog credentials confirm`.
       - alert: TwinlogWaitsForSeats
         expr: max by (seat) (twinlog_awaited_seat) == 1
         for: 30s
@@ -49,6 +55,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Seat {{ $labels.seat }} is not voting in the {{ $labels.log }} group.
+      - alert: TwinlogRackHoldsTooManySeats
+        expr: >-
+          2 * twinlog_rack_seats{rack!=""} >= on (instance) group_left () (sum by (instance) (twinlog_rack_seats) > 1)
+          and on (instance) twinlog_lock_manager == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The cluster stops if rack {{ $labels.rack }} goes down, since it holds half of the seats or more.
       - alert: TwinlogFailovers
         expr: changes(twinlog_registration[15m]) > 3
         labels: {severity: ticket}

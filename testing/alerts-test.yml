@@ -57,3 +57,37 @@ tests:
             exp_annotations:
               summary: The seats differ in a table, and no majority says which is right. Bring back any absent seat, or run `twinlog verify --trust SEAT`.
       - {alertname: TwinlogTableWaits, eval_time: 12m, exp_alerts: []}
+  - name: credentials that await confirmation, and then an outage
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_ready{instance="n1"}', values: "1x5 0x5"}
+      - {series: 'twinlog_credentials_unconfirmed{instance="n1"}', values: "1x11"}
+    alert_rule_test:
+      - {alertname: TwinlogNoLockManager, eval_time: 4m, exp_alerts: []}
+      - alertname: TwinlogCredentialsUnconfirmed
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: Only the root token works. Revoke what may have come back, and run `twinlog credentials confirm`.
+      - alertname: TwinlogNoLockManager
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: Transactions are refused. `twinlog status` says what the cluster waits for.
+  - name: five of nine seats in one rack, until one moves
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_lock_manager{instance="n1"}', values: "1x30"}
+      - {series: 'twinlog_rack_seats{instance="n1", rack="a"}', values: "5x15 4x15"}
+      - {series: 'twinlog_rack_seats{instance="n1", rack="b"}', values: "2x15 3x15"}
+      - {series: 'twinlog_rack_seats{instance="n1"}', values: "2x30"}
+    alert_rule_test:
+      - alertname: TwinlogRackHoldsTooManySeats
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: n1, rack: a}
+            exp_annotations:
+              summary: The cluster stops if rack a goes down, since it holds half of the seats or more.
+      - {alertname: TwinlogRackHoldsTooManySeats, eval_time: 20m, exp_alerts: []}

@@ -45,7 +45,7 @@ abstract class ClientCommand implements Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException, InterruptedException {
-        try (Twinlog db = options.options().connect()) {
+        try (Twinlog db = options.connect()) {
             requireIntactArguments();
             int exitCode = run(db);
             flush();

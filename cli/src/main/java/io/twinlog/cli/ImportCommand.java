@@ -65,8 +65,13 @@ final class ImportCommand extends ClientCommand {
         }
         requireSameTable(db, table);
         return report(
-                Json.object(json -> json.writeNumberField("rows", loader.loaded())),
-                Words.count(loader.loaded(), "row") + " imported");
+                Json.object(json -> {
+                    json.writeNumberField("rows", loader.loaded());
+                    if (loader.repeatedKeys.count() > 0) {
+                        json.writeNumberField("repeatedKeys", loader.repeatedKeys.count());
+                    }
+                }),
+                Words.count(loader.loaded(), "row") + " imported" + loader.repeatedKeys.remark());
     }
 
     private Step.RowOperation operationForPartialRows() {

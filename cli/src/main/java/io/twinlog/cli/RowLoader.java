@@ -76,6 +76,7 @@ final class RowLoader {
 
     private record Sent(List<Line> lines, CompletableFuture<Result> answer) {}
 
+    final RepeatedKeys repeatedKeys = new RepeatedKeys();
     private final Twinlog db;
     private final Table table;
     private final Step.RowOperation operation;
@@ -134,6 +135,7 @@ final class RowLoader {
         try {
             sent.answer().join();
             loaded.addAndGet(lines.size());
+            lines.forEach(line -> repeatedKeys.add(line.values().subList(0, table.keyColumns()), line.number()));
         } catch (CompletionException error) {
             Problem problem = Problem.of(error).orElseThrow(() -> error);
             if (!expires && problem.code() == NOW_EXPIRES.code()) {

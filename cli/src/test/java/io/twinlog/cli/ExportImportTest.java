@@ -18,12 +18,14 @@ import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.program.Step;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.SequenceInputStream;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -353,5 +355,30 @@ class ExportImportTest {
                     .map(row -> row.stored().leaseNumber() != 0)
                     .containsExactly(true, false);
         }
+    }
+
+    @Test
+    void anImportSaysWhenItsRowsOverwriteEachOther() throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        System.setOut(new PrintStream(out));
+        assertThat(twinlog("import users " + file("twice.csv", "id,name~a,1~b,2~a,3~a,4~b,5")))
+                .isZero();
+        assertThat(out.toString(StandardCharsets.UTF_8)).contains("5 rows imported, of which 3 overwrote", "line 4");
+    }
+
+    @Test
+    void aBackupToStandardOutputCanBeRestored() throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        System.setOut(new PrintStream(out));
+        assertThat(twinlog("backup --to -")).isZero();
+        Path backup = Files.write(folder.resolve("piped"), out.toByteArray());
+        String[] restore = {
+            "restore",
+            "--from",
+            backup.toString(),
+            "--data",
+            folder.resolve("restored").toString()
+        };
+        assertThat(Main.commandFor(restore).execute(restore)).isZero();
     }
 }

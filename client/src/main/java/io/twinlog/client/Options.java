@@ -21,6 +21,7 @@ public final class Options {
     private @Nullable SSLContext tls;
     private Duration timeout = Duration.ofSeconds(10);
     private boolean retryRefusals = true;
+    private boolean relay;
 
     Options(List<String> addresses) {
         if (addresses.isEmpty()) {
@@ -73,9 +74,19 @@ public final class Options {
         return this;
     }
 
+    /**
+     * Reaches any node that is slow to answer through one of the given addresses, as a tool behind a forwarded port must. It is
+     * off by default, since a relayed connection stays so, and a node relays only 128. Writes find such a way without it.
+     * See journal/bugs/commands-fail-through-a-forwarded-port.md.
+     */
+    public Options relayIfOutOfReach() {
+        relay = true;
+        return this;
+    }
+
     /** Returns at once. Calls wait, up to their deadlines, for the lock manager to be found. */
     public Twinlog connect() {
-        return connect(new SocketDriver(tls));
+        return connect(new SocketDriver(tls, relay ? addresses : List.of()));
     }
 
     /** Runs the client on another clock and network, such as a simulator's. */

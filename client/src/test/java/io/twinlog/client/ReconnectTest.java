@@ -127,4 +127,25 @@ class ReconnectTest extends ScriptedTest {
             assertThat(cluster.dialled).hasSizeBetween(1, 30);
         }
     }
+
+    @Test
+    void aNameThatLedToAnotherSeatIsDialledAgain() {
+        cluster.elect(B);
+        cluster.misdirected.put(B, C);
+        Twinlog db = cluster.connect();
+        var unused = write(db);
+        cluster.pass(2000);
+        cluster.misdirected.clear();
+        cluster.pass(2000);
+        assertThat(cluster.calls).extracting(ScriptedCluster.Received::node).containsExactly(B);
+    }
+
+    @Test
+    void noSeatAnswersARequestThatWasMeantForAnother() {
+        cluster.misdirected.put(B, C);
+        var answer = cluster.connect().onNode(B).adminAsync("status", "{}");
+        cluster.pass(100);
+        assertThat(cluster.calls).isEmpty();
+        assertThat(failure(answer)).hasMessageContaining("leads to the node " + C);
+    }
 }

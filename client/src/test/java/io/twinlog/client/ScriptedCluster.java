@@ -12,8 +12,10 @@ import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
@@ -55,6 +57,9 @@ final class ScriptedCluster implements Driver {
     final Set<String> dead = new HashSet<>();
     final Set<String> frozen = new HashSet<>();
     final Set<String> ofAnotherCluster = new HashSet<>();
+    /** Addresses whose names lead to another node for now. */
+    final Map<String, String> misdirected = new HashMap<>();
+
     final List<FakeLink> links = new ArrayList<>();
     final List<String> dialled = new ArrayList<>();
     final Queue<Received> calls = new ArrayDeque<>();
@@ -232,7 +237,7 @@ final class ScriptedCluster implements Driver {
                         "node %s speaks protocol versions %d to %d, and the client %d to %d"
                                 .formatted(address, version, version, hello.lowestVersion(), hello.highestVersion())));
             } else if (hello.token().equals(token)) {
-                reply(new Reply.Welcome(version, ofAnotherCluster.contains(address) ? 8 : 7, address, seats));
+                reply(new Reply.Welcome(version, ofAnotherCluster.contains(address) ? 8 : 7, address, seats, address));
                 tellTime();
                 reply(new Reply.SchemaChanged(schema));
             } else {
@@ -248,7 +253,7 @@ final class ScriptedCluster implements Driver {
 
     @Override
     public Link connect(String address, Link.Listener listener) {
-        FakeLink link = new FakeLink(address, listener);
+        FakeLink link = new FakeLink(misdirected.getOrDefault(address, address), listener);
         links.add(link);
         dialled.add(address);
         if (dead.contains(address)) {

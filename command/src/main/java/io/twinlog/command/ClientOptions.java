@@ -70,6 +70,11 @@ public final class ClientOptions {
         return certificateAuthority;
     }
 
+    /** Connects a client that needs to reach only one node by itself. */
+    public Twinlog connect() {
+        return options().relayIfOutOfReach().connect();
+    }
+
     /** For a client that is not yet connected. */
     public Options options() {
         Path trusted = certificateAuthority();

@@ -75,6 +75,8 @@ public final class ServerCommand implements Callable<Integer> {
     }
 
     private void stop(Server server) {
+        // This comes first, since the permission to go would grow old during it.
+        server.drain(options.drain(), mayGo::isDone);
         server.askToLeave(() -> mayGo.complete(true));
         mayGo.join();
         server.leave();

@@ -7,6 +7,7 @@ import io.twinlog.server.runtime.SettingsBuilder;
 import io.twinlog.server.transport.WorkerThreads;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -132,6 +133,13 @@ final class ServerOptions {
     private long lostAfterSilenceMs;
 
     @Option(
+            names = "--drain-ms",
+            paramLabel = "N",
+            description =
+                    "After SIGTERM, how long to serve on while HTTP requests keep coming. Default: ${DEFAULT-VALUE}.")
+    private int drainMs = 7000;
+
+    @Option(
             names = "--max-feature-level",
             paramLabel = "N",
             description = "Keep the cluster's feature level from rising above this, so that an upgrade can be undone.")
@@ -144,8 +152,15 @@ final class ServerOptions {
     @Option(names = "--disk-log", hidden = true)
     private @Nullable String diskLog;
 
+    Duration drain() {
+        return Duration.ofMillis(drainMs);
+    }
+
     /** Throws {@link IllegalArgumentException} with the name of any flag that is wrong. */
     ServerSettings toSettings() throws IOException {
+        if (drainMs < 0) {
+            throw new IllegalArgumentException("--drain-ms must not be negative");
+        }
         return new SettingsBuilder(name, seats)
                 .data(data)
                 .http(http)

@@ -5,9 +5,18 @@ import org.jspecify.annotations.Nullable;
 
 /** What a node sends to a client. */
 public sealed interface Reply {
-    /** Answers {@link Request.Hello}. The cluster id is zero until the cluster is founded. It comes again, unasked,
-     * when the seats may have changed. */
-    record Welcome(int version, long clusterId, String node, List<String> seatAddresses) implements Reply {}
+    /**
+     * Answers {@link Request.Hello}. The cluster id is zero until the cluster is founded. It comes again, unasked, when the
+     * seats may have changed.
+     *
+     * @param address the node's own, as the cluster knows it. Empty if the node or the client is of 0.5.0
+     */
+    record Welcome(int version, long clusterId, String node, List<String> seatAddresses, String address)
+            implements Reply {
+        public Welcome(int version, long clusterId, String node, List<String> seatAddresses) {
+            this(version, clusterId, node, seatAddresses, "");
+        }
+    }
 
     /** The node closes the connection after this. */
     record Rejected(ErrorCode code, String message) implements Reply {}

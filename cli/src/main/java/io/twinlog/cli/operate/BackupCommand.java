@@ -53,21 +53,47 @@ public final class BackupCommand implements Callable<Integer> {
     @Mixin
     private ClientOptions client = new ClientOptions();
 
-    @Option(names = "--to", paramLabel = "PATH", required = true, description = "The file to make.")
+    @Option(
+            names = "--to",
+            paramLabel = "PATH",
+            required = true,
+            description = "The file to make, or - for standard output.")
     private Path file = Path.of("");
 
     private volatile String state = "looking for a node";
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (Files.exists(file)) {
+        if (file.toString().equals("-")) {
+            writeToStandardOutput();
+        } else if (Files.exists(file)) {
             throw new IOException(file + " exists already");
-        }
-        try (Twinlog db = client.options().connect();
-                Progress _ = new Progress(() -> state)) {
-            report(copyFromAnyNode(db, committedIndex(db)));
+        } else if (!Files.isDirectory(file.resolveSibling(""))) {
+            throw new IOException("there is no folder " + file.getParent());
+        } else {
+            report(makeFile());
         }
         return 0;
+    }
+
+    /** It goes through a temporary file, since another node may have to start again from the beginning. */
+    private void writeToStandardOutput() throws IOException, InterruptedException {
+        Path folder = Files.createTempDirectory("twinlog-backup");
+        file = folder.resolve("backup");
+        folder.toFile().deleteOnExit();
+        file.toFile().deleteOnExit();
+        var _ = makeFile();
+        Files.copy(file, System.out);
+        if (System.out.checkError()) {
+            throw new IOException("cannot write to standard output");
+        }
+    }
+
+    private String makeFile() throws IOException, InterruptedException {
+        try (Twinlog db = client.connect();
+                Progress _ = new Progress(() -> state)) {
+            return copyFromAnyNode(db, committedIndex(db));
+        }
     }
 
     /** A lock manager that has been replaced may not know it yet, so the highest answer counts. */

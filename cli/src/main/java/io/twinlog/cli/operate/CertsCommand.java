@@ -49,13 +49,15 @@ public final class CertsCommand implements Callable<Integer> {
             names = "--host",
             paramLabel = "HOST",
             split = ",",
-            description = "More names or addresses for each new certificate, such as a load balancer's.")
+            description = "More names or addresses for each certificate, such as a load balancer's.")
     private List<String> moreHosts = new ArrayList<>();
 
     @Option(names = "--days", paramLabel = "N", description = "A node certificate's life. Default: ${DEFAULT-VALUE}.")
     private int days = 825;
 
-    @Option(names = "--renew", description = "Renew the seats' certificates. One that has expired is renewed anyway.")
+    @Option(
+            names = "--renew",
+            description = "Renew the seats' certificates. One that has expired, or lacks a host, is renewed anyway.")
     private boolean renew;
 
     @Option(
@@ -70,6 +72,9 @@ public final class CertsCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--days must be from 1 to " + MOST_DAYS);
         }
         List<Seat> nodes = Seat.parseList(seats);
+        nodes.forEach(
+                node -> Certificates.checkHost(Address.parse(node.address()).host()));
+        moreHosts.forEach(Certificates::checkHost);
         Certificates files = new Certificates(folder);
         PrintWriter out = spec.commandLine().getOut();
         if (!Files.exists(files.authority())) {
@@ -107,7 +112,9 @@ public final class CertsCommand implements Callable<Integer> {
             files.createNode(node.name(), hosts, Duration.ofDays(days));
             return "new";
         }
-        if (renew || files.expiry(node.name()).isBefore(Instant.now())) {
+        if (renew
+                || !files.names(node.name(), hosts)
+                || files.expiry(node.name()).isBefore(Instant.now())) {
             files.renewNode(node.name(), hosts, Duration.ofDays(days));
             return "renewed";
         }

@@ -191,7 +191,7 @@ public final class CredentialsCommand {
 
     @Command(description = "Show the read replicas and former seats that must confirm a revocation, beside the seats.")
     void holders(@Mixin ClientOptions client) {
-        try (Twinlog db = client.options().connect()) {
+        try (Twinlog db = client.connect()) {
             List<Seat> nodes = db.transact(new Holders(db)::withoutSeats).value();
             if (client.json()) {
                 out().println(Json.text(Records.json(Map.of("holders", nodes))));
@@ -208,7 +208,7 @@ public final class CredentialsCommand {
             @Parameters(arity = "1..*", split = ",", paramLabel = "NODE", description = "A name, or NAME=HOST:PORT.")
                     List<String> nodes,
             @Mixin ClientOptions client) {
-        try (Twinlog db = client.options().connect()) {
+        try (Twinlog db = client.connect()) {
             Holders holders = new Holders(db);
             db.transact(tx -> {
                 holders.forget(tx, nodes);
@@ -222,7 +222,7 @@ public final class CredentialsCommand {
     }
 
     private static Twinlog open(ClientOptions client) {
-        Twinlog db = client.options().connect();
+        Twinlog db = client.connect();
         try {
             db.tables().create(Credential.TABLE);
             return db;

@@ -5,10 +5,14 @@ import static io.twinlog.cli.operate.Fixtures.createTables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.twinlog.cli.Main;
 import io.twinlog.client.Twinlog;
+import io.twinlog.launcher.Jvm;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
+import io.twinlog.server.json.Json;
+import io.twinlog.server.security.Certificates;
 import io.twinlog.server.transport.Address;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -109,5 +113,61 @@ class HostNamesTest {
                     .filter(status -> status.path("mayLoseOne").asBoolean())
                     .isPresent());
         }
+    }
+
+    @Test
+    void commandsWorkThroughOneFollowerIfNoOtherNameResolves() throws Exception {
+        Certificates files = new Certificates(folder.resolve("certs"));
+        files.createRootToken();
+        List<String> flags = List.of("--root-hash", files.rootHash().toString(), "--memory", "1g");
+        List<NodeSpec> nodes = namedNodes();
+        List<NodeSpec> seats =
+                nodes.stream().limit(2).map(node -> node.withFlags(flags)).toList();
+        NodeSpec n3 = nodes.getLast();
+        String asReplica = "server --name n3 --replica %s --http %s --seats n1=%s,n2=%s %s"
+                .formatted(
+                        n3.seat(),
+                        n3.http(),
+                        seats.getFirst().seat(),
+                        seats.getLast().seat(),
+                        String.join(" ", flags));
+        Process replica = twinlog(n3.jvmFlags().getFirst(), asReplica)
+                .redirectOutput(folder.resolve("n3.log").toFile())
+                .start();
+        try (LocalCluster _ = LocalCluster.up(folder.resolve("cluster"), seats)) {
+            String manager = Json.parse(outside(seats.getFirst(), "status --json"))
+                    .field("lockManager")
+                    .field("node")
+                    .text();
+            NodeSpec follower = seats.get(manager.equals("n1") ? 1 : 0);
+
+            outside(follower, "credentials add app read:users");
+            while (!outside(follower, "credentials holders").contains("n3=")) {
+                assertThat(replica.isAlive()).isTrue();
+            }
+            for (String command :
+                    List.of("credentials revoke app", "locks", "backup --to " + folder.resolve("backup"))) {
+                outside(follower, command);
+            }
+            assertThat(folder.resolve("backup")).isNotEmptyFile();
+        } finally {
+            replica.destroyForcibly().waitFor();
+        }
+    }
+
+    private static ProcessBuilder twinlog(String jvmFlag, String line) {
+        return Jvm.process(List.of(), List.of("-Xmx352m", jvmFlag), Main.class.getName(), List.of(line.split(" ", -1)))
+                .redirectErrorStream(true);
+    }
+
+    /** Runs a command that can resolve no name, and requires it to succeed. */
+    private String outside(NodeSpec through, String command) throws IOException, InterruptedException {
+        String line = "%s --connect 127.0.0.1:%d --timeout-ms 60000 --token-file %s"
+                .formatted(command, Address.parse(through.seat()).port(), folder.resolve("certs/root.token"));
+        Path noHosts = Files.writeString(folder.resolve("no-hosts"), "");
+        Process process = twinlog("-Djdk.net.hosts.file=" + noHosts, line).start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor()).as("%s: %s", command, output).isZero();
+        return output;
     }
 }

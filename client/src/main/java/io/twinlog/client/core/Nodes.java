@@ -189,6 +189,9 @@ final class Nodes {
         if (founded && welcome.clusterId() == abandonedId && timing.now() - abandonedAt < Timing.SUPPLANTED) {
             return new Reply.Rejected(ErrorCode.UNAVAILABLE, "most of its seats belong to another cluster");
         }
+        if (isAnotherNode(connection.node, welcome)) {
+            return new Reply.Rejected(ErrorCode.UNAVAILABLE, "its name leads to the node " + welcome.node() + " now");
+        }
         connection.node.name = welcome.node();
         connection.node.rejection = null;
         connection.node.problem = founded ? null : "it has not yet founded or joined a cluster";
@@ -202,6 +205,14 @@ final class Nodes {
         }
         connection.welcome(founded);
         return null;
+    }
+
+    /** Nodes can swap IP addresses before their names follow. An address that is no seat's may stand for any node. */
+    private static boolean isAnotherNode(Node dialled, Reply.Welcome welcome) {
+        return !dialled.isDetour
+                && !welcome.address().isEmpty()
+                && !welcome.address().equals(dialled.address)
+                && welcome.seatAddresses().contains(dialled.address);
     }
 
     void onClosed(Connection connection, @Nullable String problem, Reply.@Nullable Rejected rejection) {

@@ -13,7 +13,7 @@ public interface Link {
         return true;
     }
 
-    /** Whether the node's machine has taken a TLS connection, whose handshake may be waiting behind many others. */
+    /** Whether the host is still being looked up, or has taken a TLS connection whose handshake may be waiting behind many others. */
     default boolean mayBeQueued() {
         return false;
     }

@@ -31,9 +31,16 @@ public final class Addresses {
         return InetSocketAddress.createUnresolved(host, Integer.parseInt(parts.group(3)));
     }
 
-    /** What a host's name stands for now. May block on a name server. */
+    /** What a host's name stands for now, or last did. May block on a name server. */
     public static List<InetAddress> lookUp(String host) throws UnknownHostException {
         return HostNames.SYSTEM.lookUp(host);
+    }
+
+    /** Looks the hosts up in the background, since the name server may be down when a failover needs them. */
+    static void prefetch(List<String> addresses) {
+        addresses.stream()
+                .filter(FORM.asMatchPredicate())
+                .forEach(address -> HostNames.SYSTEM.prefetch(parse(address).getHostString()));
     }
 
     /**

@@ -5,21 +5,26 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.security.Security;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up the hosts of nodes. A node may return at a new address, and the JVM repeats an old answer for 30 seconds. Only
  * a setting of the whole JVM changes that, which is not a library's to make. So when a name is needed again, this asks the
  * system's resolver through {@code getent}. Where that gives nothing, the JVM's answer stands.
+ *
+ * <p>A name keeps its last good addresses while the name server fails or is slow.
  */
 final class HostNames {
-    static final HostNames SYSTEM = new HostNames(HostNames::askJvm, HostNames::askSystem);
+    static final HostNames SYSTEM = new HostNames(HostNames::askJvm, HostNames::askSystem, Duration.ofMillis(50));
 
     private static final long FRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     static final int MAX_NAMES = 1024;
@@ -30,32 +35,87 @@ final class HostNames {
         List<InetAddress> lookUp(String host);
     }
 
-    private record Answer(List<InetAddress> addresses, long at) {}
-
     private final Resolver cached;
     private final Resolver fresh;
-    private final Map<String, Answer> answers = new ConcurrentHashMap<>();
+    private final long patienceNanos;
+    /** The name that was needed longest ago comes first. */
+    private final Map<String, Name> names = new LinkedHashMap<>(16, 0.75f, true);
 
-    HostNames(Resolver cached, Resolver fresh) {
+    /** @param patience how long a look-up is waited for, if an earlier one has given addresses */
+    HostNames(Resolver cached, Resolver fresh, Duration patience) {
         this.cached = cached;
         this.fresh = fresh;
+        this.patienceNanos = patience.toNanos();
     }
 
-    /** May block on a name server. */
+    /** Blocks on a name server only if the name has never had an address. */
     List<InetAddress> lookUp(String host) throws UnknownHostException {
-        Answer answer = answers.get(host);
-        if (answer == null || System.nanoTime() - answer.at() > FRESH_NANOS) {
-            List<InetAddress> found = answer != null && NAME.matcher(host).matches() ? fresh.lookUp(host) : List.of();
-            answer = new Answer(found.isEmpty() ? cached.lookUp(host) : found, System.nanoTime());
-            if (answers.size() >= MAX_NAMES) {
-                answers.clear();
-            }
-            answers.put(host, answer);
-        }
-        if (answer.addresses().isEmpty()) {
+        List<InetAddress> found =
+                NAME.matcher(host).matches() ? name(host).addresses().join() : cached.lookUp(host);
+        if (found.isEmpty()) {
             throw new UnknownHostException("the host " + host + " is unknown");
         }
-        return answer.addresses();
+        return found;
+    }
+
+    /** Starts the first look-up of a name, so that it has addresses by the time that they are needed. */
+    synchronized void prefetch(String host) {
+        if (!names.containsKey(host) && NAME.matcher(host).matches()) {
+            var unused = name(host).addresses();
+        }
+    }
+
+    private synchronized Name name(String host) {
+        Name name = names.computeIfAbsent(host, Name::new);
+        if (names.size() > MAX_NAMES) {
+            names.remove(names.keySet().iterator().next());
+        }
+        return name;
+    }
+
+    /** It has one look-up at a time. */
+    private final class Name {
+        private final String host;
+        private List<InetAddress> lastGood = List.of();
+        private @Nullable CompletableFuture<List<InetAddress>> answer;
+        private boolean asking;
+        private long answeredAt;
+        /** If so, what the JVM remembers is older than the last good answer. */
+        private volatile boolean systemHasAnswered;
+
+        Name(String host) {
+            this.host = host;
+        }
+
+        synchronized CompletableFuture<List<InetAddress>> addresses() {
+            if (answer != null && (asking || System.nanoTime() - answeredAt <= FRESH_NANOS)) {
+                return asking ? answer : CompletableFuture.completedFuture(lastGood);
+            }
+            boolean again = answer != null;
+            answer = CompletableFuture.supplyAsync(() -> ask(again), SocketDriver.HELPERS)
+                    .exceptionally(failure -> List.of())
+                    .thenApplyAsync(this::keep, SocketDriver.HELPERS)
+                    .copy();
+            asking = true;
+            return lastGood.isEmpty()
+                    ? answer
+                    : answer.completeOnTimeout(lastGood, patienceNanos, TimeUnit.NANOSECONDS);
+        }
+
+        private List<InetAddress> ask(boolean again) {
+            List<InetAddress> found = again ? fresh.lookUp(host) : List.of();
+            if (!found.isEmpty()) {
+                systemHasAnswered = true;
+            }
+            return systemHasAnswered ? found : cached.lookUp(host);
+        }
+
+        private synchronized List<InetAddress> keep(List<InetAddress> found) {
+            asking = false;
+            answeredAt = System.nanoTime();
+            lastGood = found.isEmpty() ? lastGood : found;
+            return lastGood;
+        }
     }
 
     private static List<InetAddress> askJvm(String host) {

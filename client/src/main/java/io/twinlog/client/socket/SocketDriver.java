@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +39,18 @@ public final class SocketDriver implements Driver {
     /** A client's id comes from here, and two clients with one id would get each other's answers. */
     private final Random random = new SecureRandom();
 
+    private final List<String> relays;
+    /** The one of those that last welcomed this client. */
+    private @Nullable String relay;
+
     public SocketDriver(@Nullable SSLContext tls) {
+        this(tls, List.of());
+    }
+
+    /** @param relays the addresses of nodes that are asked to pass on connections to any node that is out of reach */
+    public SocketDriver(@Nullable SSLContext tls, List<String> relays) {
         this.tls = tls;
+        this.relays = relays;
     }
 
     private static SharedLoop leastBusyLoop() {
@@ -106,7 +117,19 @@ public final class SocketDriver implements Driver {
 
     @Override
     public Link connect(String address, Link.Listener listener) {
-        return connect(address, Wire.MAGIC, listener);
+        Function<Link.Listener, Link> direct = inner -> connect(address, Wire.MAGIC, inner);
+        String through = relay;
+        if (relays.contains(address)) {
+            return new RacingLink(this, List.of(direct), listener, () -> relay = address);
+        } else if (through == null) {
+            return direct.apply(listener);
+        }
+        Function<Link.Listener, Link> relayed = inner -> {
+            SocketLink link = open(through, Wire.RELAY_MAGIC, inner);
+            link.relayTo(address);
+            return link;
+        };
+        return new RacingLink(this, List.of(direct, relayed), listener, () -> {});
     }
 
     @Override
@@ -125,7 +148,7 @@ public final class SocketDriver implements Driver {
                 : open(address, magic, listener);
     }
 
-    private Link open(String address, int magic, Link.Listener listener) {
+    private SocketLink open(String address, int magic, Link.Listener listener) {
         SocketLink link = new SocketLink(loop, tls, magic, listener);
         link.connect(address);
         return link;

@@ -58,6 +58,11 @@ final class SocketLink implements Link {
         this.listener = listener;
     }
 
+    /** Call this first, on a link that begins with {@link Wire#RELAY_MAGIC}. */
+    void relayTo(String target) {
+        filling.addRelayTarget(target);
+    }
+
     void connect(String address) {
         var unused = Addresses.resolve(address)
                 .whenCompleteAsync(
@@ -163,6 +168,8 @@ final class SocketLink implements Link {
                     lastCallAnswered = Math.max(lastCallAnswered, done.sequence());
                 } else if (reply instanceof Reply.Failed failed) {
                     lastCallAnswered = Math.max(lastCallAnswered, failed.sequence());
+                } else if (reply instanceof Reply.Welcome welcome) {
+                    Addresses.prefetch(welcome.seatAddresses());
                 }
                 listener.onReply(reply);
             }
@@ -202,7 +209,7 @@ final class SocketLink implements Link {
 
     @Override
     public boolean mayBeQueued() {
-        return stream instanceof TlsStream;
+        return peer == null || stream instanceof TlsStream;
     }
 
     private void flushSoon() {

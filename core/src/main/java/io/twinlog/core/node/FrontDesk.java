@@ -1,6 +1,7 @@
 package io.twinlog.core.node;
 
 import io.twinlog.core.callers.ClientConnection;
+import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.cluster.roles.Cluster;
 import io.twinlog.core.disk.DiskReader;
 import io.twinlog.core.disk.Found;
@@ -22,6 +23,7 @@ import java.util.function.Consumer;
 
 /** Takes hellos and operators' requests from the workers, and passes the rest on to the engine. */
 final class FrontDesk implements Desk {
+    private final Seat self;
     private final Cluster cluster;
     private final Engine engine;
     private long announcedRoster;
@@ -30,7 +32,8 @@ final class FrontDesk implements Desk {
         throw ErrorCode.BAD_REQUEST.failure("this node takes no operator's requests");
     };
 
-    FrontDesk(Cluster cluster, Engine engine) {
+    FrontDesk(Seat self, Cluster cluster, Engine engine) {
+        this.self = self;
         this.cluster = cluster;
         this.engine = engine;
     }
@@ -58,7 +61,7 @@ final class FrontDesk implements Desk {
             problem = "belongs to cluster %016x, and the client to %016x".formatted(clusterId, hello.clusterId());
         }
         if (problem.isEmpty()) {
-            welcome(connection, version);
+            welcome(connection, hello.highestVersion());
             engine.onWelcomed(connection, hello.highestVersion());
         } else {
             reject(connection, problem);
@@ -85,8 +88,17 @@ final class FrontDesk implements Desk {
         return cluster.featureLevel() >= FeatureLevel.RELEASE_0_6 ? Wire.HIGHEST_VERSION : Wire.LOWEST_VERSION;
     }
 
-    private void welcome(ClientConnection connection, int version) {
-        connection.send(new Reply.Welcome(version, cluster.clusterId(), cluster.name(), cluster.seatAddresses()));
+    private void welcome(ClientConnection connection, int clientsVersion) {
+        Seat own = cluster.seats().stream()
+                .filter(seat -> seat.name().equals(self.name()))
+                .findFirst()
+                .orElse(self);
+        connection.send(new Reply.Welcome(
+                Math.min(clientsVersion, highestVersion()),
+                cluster.clusterId(),
+                own.name(),
+                cluster.seatAddresses(),
+                clientsVersion >= Wire.RELEASE_0_6_VERSION ? own.address() : ""));
     }
 
     /** A client that knew only the old seats would be lost once those are gone. It also learns of a finished upgrade. */
@@ -95,7 +107,7 @@ final class FrontDesk implements Desk {
             announcedRoster = cluster.rosterRevision();
             announcedVersion = highestVersion();
             for (Link link : List.copyOf(engine.links())) {
-                welcome(link.connection(), Math.min(link.protocolVersion(), announcedVersion));
+                welcome(link.connection(), link.protocolVersion());
             }
         }
     }

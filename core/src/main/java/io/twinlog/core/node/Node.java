@@ -46,7 +46,7 @@ public final class Node implements AutoCloseable {
         engine = new Engine(settings.engine(), ports, threads, cluster, disk, this::onMark);
         integrity = new Integrity(cluster, ports, !settings.cluster().replica(), diskChecksum, engine);
         holderRecord = new HolderRecord(settings.cluster().self(), ports, cluster, engine);
-        desk = new FrontDesk(cluster, engine);
+        desk = new FrontDesk(settings.cluster().self(), cluster, engine);
         workers = Stream.generate(() -> engine.addWorker(desk))
                 .limit(threads.workers())
                 .toList();

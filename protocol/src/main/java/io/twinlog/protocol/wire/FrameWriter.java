@@ -23,6 +23,13 @@ public final class FrameWriter {
         return this;
     }
 
+    /** The frame that follows {@link Wire#RELAY_MAGIC}. */
+    public FrameWriter addRelayTarget(String address) {
+        frameWithRoom().writeString(address);
+        finish();
+        return this;
+    }
+
     /** The request must have passed {@link RequestEncoder#check}, if it holds anything from a user. */
     public FrameWriter add(Request request) {
         RequestEncoder.write(request, frameWithRoom());

@@ -36,6 +36,7 @@ public final class ReplyCodec {
     private static final int SHARED_CHANGES = 17;
     private static final int WATCH_PROGRESS = 18;
     private static final int CLIENT_COUNT = 20;
+    private static final int WELCOME_WITH_ADDRESS = 24;
     private static final ErrorCode[] CODES = ErrorCode.values();
     private static final DeleteCause[] CAUSES = DeleteCause.values();
 
@@ -62,8 +63,12 @@ public final class ReplyCodec {
         } else if (reply instanceof Reply.ClientCount count) {
             out.writeByte(CLIENT_COUNT).writeVarLong(count.clients());
         } else if (reply instanceof Reply.Welcome welcome) {
-            out.writeByte(WELCOME).writeVarLong(welcome.version()).writeLong(welcome.clusterId());
+            out.writeByte(welcome.address().isEmpty() ? WELCOME : WELCOME_WITH_ADDRESS);
+            out.writeVarLong(welcome.version()).writeLong(welcome.clusterId());
             out.writeString(welcome.node()).writeList(welcome.seatAddresses(), (seat, to) -> to.writeString(seat));
+            if (!welcome.address().isEmpty()) {
+                out.writeString(welcome.address());
+            }
         } else if (reply instanceof Reply.Rejected rejected) {
             out.writeByte(REJECTED).writeByte(rejected.code().ordinal()).writeString(rejected.message());
         } else if (reply instanceof Reply.Attached attached) {
@@ -110,8 +115,13 @@ public final class ReplyCodec {
             case PONG -> new Reply.Pong(in.readVarLong(), in.readVarLong());
             case CLOCK -> new Reply.Clock(in.readVarLong());
             case CLIENT_COUNT -> new Reply.ClientCount(in.readVarInt());
-            case WELCOME ->
-                new Reply.Welcome(in.readVarInt(), in.readLong(), in.readString(), in.readList(ByteSource::readString));
+            case WELCOME, WELCOME_WITH_ADDRESS ->
+                new Reply.Welcome(
+                        in.readVarInt(),
+                        in.readLong(),
+                        in.readString(),
+                        in.readList(ByteSource::readString),
+                        tag == WELCOME ? "" : in.readString());
             case REJECTED -> new Reply.Rejected(in.readEnum(CODES), in.readString());
             case ATTACHED -> new Reply.Attached(in.readVarLong(), in.readVarLong(), Version.read(in), in.readVarLong());
             case DETACHED -> new Reply.Detached(in.readVarLong(), in.readString(), in.readString());

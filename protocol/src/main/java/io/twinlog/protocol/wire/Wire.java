@@ -14,6 +14,9 @@ public final class Wire {
     /** "TWLD", in place of {@link #MAGIC}: the node is to pass the whole connection on to the lock manager. */
     public static final int DETOUR_MAGIC = 0x54574C44;
 
+    /** "TWLR": like a detour, but to the node whose address comes in a frame before the hello. */
+    public static final int RELAY_MAGIC = 0x54574C52;
+
     /** That of release 0.5. Older clients and nodes are refused. */
     public static final int LOWEST_VERSION = 4;
 

@@ -86,7 +86,7 @@ final class RandomMessages {
 
     Reply reply() {
         return switch (random.nextInt(10)) {
-            case 0 -> new Reply.Welcome(count(), random.nextLong(), text(), some(this::text));
+            case 0 -> new Reply.Welcome(count(), random.nextLong(), text(), some(this::text), text());
             case 1 -> new Reply.Rejected(one(ErrorCode.values()), text());
             case 2 -> new Reply.Attached(number(), number(), version(), number());
             case 3 -> new Reply.Detached(number(), text(), text());

@@ -57,6 +57,10 @@ public final class Metrics {
                 "clock_unconfirmed",
                 "Whether disk rows wait for twinlog clock confirm before they expire",
                 status.clockUnconfirmed());
+        flag(
+                "credentials_unconfirmed",
+                "Whether only the root token works until twinlog credentials confirm",
+                status.credentialsUnconfirmed());
         flag("may_lose_one", "Whether both groups would outlast one more node going down", status.mayLoseOne());
         flag(
                 "may_lose_rack",
@@ -107,9 +111,11 @@ public final class Metrics {
         Map<Labels, Long> up = new HashMap<>();
         Map<Labels, Long> lag = new HashMap<>();
         Map<Labels, Long> awaited = new HashMap<>();
+        Map<Labels, Long> racks = new HashMap<>();
         List<String> awaitedSeats = status.awaitedSeats();
         for (ClusterStatus.SeatStatus seat : status.seats()) {
             awaited.put(Labels.of("seat", seat.name()), awaitedSeats.contains(seat.name()) ? 1L : 0L);
+            racks.merge(Labels.of("rack", status.links().racks().getOrDefault(seat.name(), "")), 1L, Long::sum);
             boolean heard = seat.contact() == ClusterStatus.Contact.HEARD;
             Labels disk = Labels.of("seat", seat.name(), "log", "disk");
             Labels memory = Labels.of("seat", seat.name(), "log", "memory");
@@ -120,6 +126,7 @@ public final class Metrics {
         }
         gauges("seat_up", "Whether the seat votes in the group, as this node sees it", up);
         gauges("awaited_seat", "Whether the cluster waits for the seat to return or to be declared lost", awaited);
+        gauges("rack_seats", "Seats in each rack", racks);
         gauges("seat_lag_entries", "Entries that the seat has yet to apply", lag);
     }
 

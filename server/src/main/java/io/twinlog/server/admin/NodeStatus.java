@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the last transaction that this node has applied
  * @param clockUnconfirmed whether disk rows wait for {@code twinlog clock confirm} before they expire
+ * @param credentialsUnconfirmed whether only the root token works until {@code twinlog credentials confirm}
  * @param certificateExpiresAt in ISO 8601; null without TLS
  * @param restartObstacle why a node that is up could not rejoin after a restart; null if nothing is known against it
  * @param troubleBySeat why a new connection to a seat fails, such as a name that does not resolve
@@ -38,6 +39,7 @@ public record NodeStatus(
         @Nullable Reset reset,
         boolean mayLoseOne,
         boolean clockUnconfirmed,
+        boolean credentialsUnconfirmed,
         String clusterId,
         String version,
         List<ClusterStatus.SeatStatus> seats,
@@ -131,6 +133,7 @@ public record NodeStatus(
                 cluster.epoch() == 0 ? null : new Reset(toSecond(cluster.resetAtMillis()), cluster.resetCause()),
                 cluster.mayLoseOne() && restartObstacle.isEmpty(),
                 clockUnconfirmed,
+                credentials != null && credentials.awaitConfirmation(),
                 "%016x".formatted(cluster.clusterId()),
                 engine.applied().toString(),
                 cluster.seats(),

@@ -41,7 +41,7 @@ final class AnswerWriter {
     private static final int IDLE_WATCH_BYTES = 4 << 10;
 
     private static final Map<String, String> WATCH_HEADERS =
-            Map.of("content-type", "application/x-ndjson", "cache-control", "no-store");
+            Map.of("content-type", "application/x-ndjson", "cache-control", "no-store", "x-accel-buffering", "no");
 
     private final Channel channel;
     private final Pool pool;

@@ -15,6 +15,7 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.server.json.Problem;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,6 +26,11 @@ import org.slf4j.LoggerFactory;
 final class Dispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
 
+    /** HAProxy's health check is an OPTIONS request, for "/" unless it is given a path. */
+    private static final Map<String, String> HEALTH_CHECKS =
+            Map.of("/", "/v1/ready", "/v1/ready", "/v1/ready", "/v1/live", "/v1/live");
+
+    final Drain drain = new Drain();
     private final NodeHandle node;
     private final LargeBodies largeBodies;
     private final Router router = new Router();
@@ -43,7 +49,7 @@ final class Dispatcher {
         this.node = node;
         this.largeBodies = largeBodies;
         new DataRoutes().addTo(router);
-        new OperatorRoutes(node, this::metrics).addTo(router);
+        new OperatorRoutes(node, drain, this::metrics).addTo(router);
         StaticFiles.addTo(router);
     }
 
@@ -93,10 +99,13 @@ final class Dispatcher {
             return CompletableFuture.failedFuture(new Failure(ErrorCode.UNAVAILABLE, "this node is stopping"));
         }
         HttpRequest head = request.head();
-        HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
+        boolean isHealthCheck = head.method().equals(HttpMethod.OPTIONS) && HEALTH_CHECKS.containsKey(head.uri());
+        String uri = isHealthCheck ? Objects.requireNonNull(HEALTH_CHECKS.get(head.uri())) : head.uri();
+        drain.onRequest(uri, request.arrivedNanos());
+        HttpMethod method = isHealthCheck || head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
         try {
             var content = new HttpCall.Content(caller, head, request.body(), largeBodies.parserFor(request.body()));
-            Router.Match match = router.match(method.name(), head.uri(), content);
+            Router.Match match = router.match(method.name(), uri, content);
             return match.route().handler().apply(match.call());
         } catch (RuntimeException refusal) {
             return CompletableFuture.failedFuture(refusal);

@@ -89,7 +89,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
                 case Answer.Whole whole -> {
                     stage = Stage.ANSWERING;
                     onEnded.run();
-                    boolean keepAlive = reusable && HttpUtil.isKeepAlive(head);
+                    boolean keepAlive =
+                            reusable && HttpUtil.isKeepAlive(head) && !dispatcher.drain.closesAfter(head.uri());
                     parts.writer.send(head, whole, keepAlive, this::readNext);
                 }
                 case Answer.Lines lines -> {

@@ -22,11 +22,13 @@ import io.twinlog.server.transport.ListenAddress;
 import io.twinlog.server.transport.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** A node's HTTP port. It has threads of its own, so that parsing JSON never delays the binary protocol. */
 public final class HttpServer implements AutoCloseable {
@@ -102,6 +104,11 @@ public final class HttpServer implements AutoCloseable {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
         Objects.requireNonNull(byThread.get(channel.eventLoop())).serve(channel);
+    }
+
+    /** Fails readiness, closes each connection after its next answer, and returns once requests have stopped coming. */
+    public void drain(Duration limit, BooleanSupplier givenUp) {
+        dispatcher.drain.await(limit, givenUp);
     }
 
     /** Refuses new requests, and gives those in flight some time to be answered. */

@@ -28,19 +28,22 @@ import java.util.function.Supplier;
 /** The routes for status, metrics and seats. A node's own status needs no other node, and no client. */
 final class OperatorRoutes {
     private static final int LIVE_SECONDS = 10;
-    private static final List<String> PUBLIC_METRICS = List.of("twinlog_ready", "twinlog_awaited_seat");
+    private static final List<String> PUBLIC_METRICS =
+            List.of("twinlog_ready", "twinlog_awaited_seat", "twinlog_credentials_unconfirmed");
     private static final Map<String, String> METRICS_HEADERS =
             Map.of("content-type", PrometheusTextFormatWriter.CONTENT_TYPE);
 
     private final NodeHandle node;
+    private final Drain drain;
     private final Supplier<List<MetricSnapshot>> httpMetrics;
     private final SharedReport<NodeStatus> status;
     private final SharedReport<Answer> statusAnswer;
     private final SharedReport<Answer> allMetrics;
     private final SharedReport<Answer> publicMetrics;
 
-    OperatorRoutes(NodeHandle node, Supplier<List<MetricSnapshot>> httpMetrics) {
+    OperatorRoutes(NodeHandle node, Drain drain, Supplier<List<MetricSnapshot>> httpMetrics) {
         this.node = node;
+        this.drain = drain;
         this.httpMetrics = httpMetrics;
         status = new SharedReport<>(() -> node.status().orTimeout(Gateways.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
         statusAnswer = written(Answer.JSON_HEADERS, (own, out) -> Json.writeLine(Records.json(own), out));
@@ -50,7 +53,7 @@ final class OperatorRoutes {
 
     void addTo(Router router) {
         router.add("GET", "/v1/live", _ -> live());
-        router.add("GET", "/v1/ready", _ -> status.get().thenApplyAsync(OperatorRoutes::ready));
+        router.add("GET", "/v1/ready", _ -> status.get().thenApplyAsync(this::ready));
         router.add("GET", "/v1/status", call -> authenticated(call, statusAnswer));
         router.add("GET", "/metrics", this::metrics);
         router.add(
@@ -94,10 +97,11 @@ final class OperatorRoutes {
                         epoch -> Answer.json(ResultWriter.answer(epoch, out -> out.writeBooleanField("live", true))));
     }
 
-    private static Answer ready(NodeStatus status) {
-        if (!status.ready()) {
+    private Answer ready(NodeStatus status) {
+        if (!status.ready() || drain.hasBegun()) {
+            String why = status.ready() ? "this node is stopping" : status.waitingFor();
             // "Not ready" is the true answer to this request, so it is returned and not counted as a failure.
-            return Answer.json(503, new Problem(status.epoch(), ErrorCode.UNAVAILABLE, status.waitingFor()).json());
+            return Answer.json(503, new Problem(status.epoch(), ErrorCode.UNAVAILABLE, why).json());
         }
         return Answer.json(ResultWriter.answer(status.epoch(), out -> out.writeBooleanField("ready", true)));
     }

@@ -33,6 +33,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -40,6 +41,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -131,7 +133,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         SeatLinks otherNodes =
                 own(new SeatLinks(settings.tls(), sockets, workplace().budget.http()));
         clients = new OwnClients(settings.cluster(), node.workers(), authenticator, otherNodes);
-        port = own(new SeatPort(loop, peers, workers, guard, node.cluster()::leaderAddress));
+        port = own(new SeatPort(loop, peers, workers, guard, new KnownNodes(node.cluster(), clients)));
         port.listen(settings.listen());
         workers.start(peers.flushingAfter(node::poll));
         own(security).start(new SecurityWatch.Hooks(this, peers::probe, credentials::replaceRoot, onBug));
@@ -176,6 +178,13 @@ public final class Server implements NodeHandle, AutoCloseable {
         CredentialReader made = new CredentialReader(node, clock, credentials, settings.data() == null);
         workers.repeatOnFirst(() -> loop.execute(made::refresh), CredentialReader.REFRESH_MILLIS);
         return made;
+    }
+
+    /** Tells load balancers that this node is going, and serves on until they have turned away, or the wait is given up. */
+    public void drain(Duration limit, BooleanSupplier givenUp) {
+        if (http != null) {
+            http.drain(limit, givenUp);
+        }
     }
 
     /** Calls back on the loop once {@link #leave} would not lose the memory tables. Until then the node serves on. */

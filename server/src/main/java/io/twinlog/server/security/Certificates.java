@@ -1,6 +1,7 @@
 package io.twinlog.server.security;
 
 import io.netty.util.NetUtil;
+import io.twinlog.protocol.Failure;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -19,6 +20,7 @@ import java.util.Collection;
 import java.util.Date;
 import java.util.List;
 import java.util.stream.Stream;
+import javax.net.ssl.SNIHostName;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -115,12 +117,22 @@ public record Certificates(Path folder) {
     public void renewNode(String node, Collection<String> moreHosts, Duration life)
             throws IOException, GeneralSecurityException {
         X509CertificateHolder old = read(certificate(node), X509CertificateHolder.class);
-        GeneralNames known = GeneralNames.fromExtensions(old.getExtensions(), Extension.subjectAlternativeName);
-        Stream<GeneralName> hosts = Stream.concat(
-                Stream.ofNullable(known).flatMap(names -> Stream.of(names.getNames())),
-                moreHosts.stream().map(Certificates::hostName));
+        Stream<GeneralName> hosts =
+                Stream.concat(hostsOf(old), moreHosts.stream().map(Certificates::hostName));
         X509CertificateHolder renewed = issue(node, old.getSubjectPublicKeyInfo(), hosts, life);
         SecretFiles.write(certificate(node), pem("CERTIFICATE", renewed.getEncoded()));
+    }
+
+    private static Stream<GeneralName> hostsOf(X509CertificateHolder certificate) {
+        return Stream.ofNullable(
+                        GeneralNames.fromExtensions(certificate.getExtensions(), Extension.subjectAlternativeName))
+                .flatMap(names -> Stream.of(names.getNames()));
+    }
+
+    public boolean names(String node, Collection<String> hosts) throws IOException {
+        List<GeneralName> named =
+                hostsOf(read(certificate(node), X509CertificateHolder.class)).toList();
+        return hosts.stream().map(Certificates::hostName).allMatch(named::contains);
     }
 
     public Instant expiry(String node) throws IOException {
@@ -168,9 +180,28 @@ public record Certificates(Path folder) {
         return SubjectPublicKeyInfo.getInstance(keys.getPublic().getEncoded());
     }
 
+    /** Throws an {@link IllegalArgumentException} if TLS would match no certificate with this host. */
+    public static void checkHost(String host) {
+        var _ = hostName(host);
+    }
+
     private static GeneralName hostName(String host) {
-        boolean numeric = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
-        return new GeneralName(numeric ? GeneralName.iPAddress : GeneralName.dNSName, host);
+        byte[] number = NetUtil.createByteArrayFromIpAddressString(host);
+        if (number != null) {
+            return new GeneralName(GeneralName.iPAddress, NetUtil.bytesToIpAddress(number));
+        }
+        String wildcard = host.startsWith("*.") ? "*." : "";
+        try {
+            // Java puts each name through this before it compares, and drops the final dot only from the one that it
+            // dials.
+            SNIHostName name = new SNIHostName(host.substring(wildcard.length()).replaceFirst("\\.$", ""));
+            return new GeneralName(GeneralName.dNSName, wildcard + name.getAsciiName());
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "TLS cannot check the host " + Failure.quote(host)
+                            + ". Give an IP address, or a name whose parts have up to 63 letters, digits and inner hyphens",
+                    e);
+        }
     }
 
     private static KeyPair newKeys() throws GeneralSecurityException {

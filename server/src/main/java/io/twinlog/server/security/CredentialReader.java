@@ -150,11 +150,13 @@ public final class CredentialReader {
         return mayHold ? Credentials.UNREAD : UNRECORDED;
     }
 
+    public boolean awaitConfirmation() {
+        return credentials.areBarredFor(CredentialRows.AWAITING_CONFIRMATION);
+    }
+
     /** What the operator must do before a ready node takes tokens, or empty. */
     public String notice() {
-        return credentials.areBarredFor(CredentialRows.AWAITING_CONFIRMATION)
-                ? "only the root token works, because " + CredentialRows.AWAITING_CONFIRMATION
-                : "";
+        return awaitConfirmation() ? "only the root token works, because " + CredentialRows.AWAITING_CONFIRMATION : "";
     }
 
     private void noteWhetherJoining() {

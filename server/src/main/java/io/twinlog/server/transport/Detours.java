@@ -21,12 +21,11 @@ import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.security.Tls;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes connections on to the lock manager, for clients that cannot reach it. This node checks the token and chooses
- * where the bytes go, and the lock manager then treats the client like any other.
+ * Passes connections on to the lock manager, or to a node that they name, for clients that cannot reach it. This node checks the
+ * token and where the bytes go, and the other node then treats the client like any other.
  */
 final class Detours implements AutoCloseable {
     static final int MOST_DETOURS = 128;
@@ -35,19 +34,18 @@ final class Detours implements AutoCloseable {
 
     private final Dialer dialer;
     private final Executor loop;
-    private final Supplier<String> lockManager;
+    private final Destinations destinations;
     private final Semaphore places = new Semaphore(MOST_DETOURS);
 
-    /** @param lockManager asked on the loop for an address, which is empty if none is known */
-    Detours(@Nullable Tls tls, Executor loop, Supplier<String> lockManager) {
+    Detours(@Nullable Tls tls, Executor loop, Destinations destinations) {
         this.dialer = new Dialer(tls);
         this.loop = loop;
-        this.lockManager = lockManager;
+        this.destinations = destinations;
     }
 
-    /** Makes the reader for the bytes that follow {@link Wire#DETOUR_MAGIC}. */
-    FrameReader newReader(Channel client, Authenticator authenticator, ReadSizes sizes) {
-        return new Detour(client, authenticator, sizes);
+    /** Makes the reader for the bytes that follow {@link Wire#DETOUR_MAGIC} or {@link Wire#RELAY_MAGIC}. */
+    FrameReader newReader(int magic, Channel client, Authenticator authenticator, ReadSizes sizes) {
+        return new Detour(magic == Wire.RELAY_MAGIC, client, authenticator, sizes);
     }
 
     @Override
@@ -55,14 +53,17 @@ final class Detours implements AutoCloseable {
         dialer.close();
     }
 
-    /** Reads the client's hello, and gives way to a {@link Splice} once the lock manager has been reached. */
+    /** Reads the client's hello, and gives way to a {@link Splice} once the other node has been reached. */
     private final class Detour extends FrameReader {
         private final Authenticator authenticator;
         private final ReadSizes sizes;
+        private final boolean namesTarget;
+        private @Nullable String target;
         private boolean greeted;
 
-        Detour(Channel client, Authenticator authenticator, ReadSizes sizes) {
+        Detour(boolean namesTarget, Channel client, Authenticator authenticator, ReadSizes sizes) {
             super(client);
+            this.namesTarget = namesTarget;
             this.authenticator = authenticator;
             this.sizes = sizes;
         }
@@ -78,8 +79,12 @@ final class Detours implements AutoCloseable {
 
         @Override
         protected void onFrame(byte[] frame) {
-            greeted = true;
             ByteSource in = new ByteSource(frame);
+            if (namesTarget && target == null) {
+                target = in.readString();
+                return;
+            }
+            greeted = true;
             if (!RequestDecoder.isHelloNext(in)
                     || !(RequestDecoder.read(in) instanceof Request.Hello hello)
                     || in.hasRemaining()) {
@@ -92,10 +97,21 @@ final class Detours implements AutoCloseable {
                     throw ErrorCode.OVERLOADED.failure("the node has its limit of " + MOST_DETOURS + " detours");
                 }
                 channel.closeFuture().addListener(_ -> places.release());
-                loop.execute(() -> dial(lockManager.get(), hello));
+                loop.execute(() -> route(hello));
             } catch (Failure failure) {
                 reject(failure.code(), failure.getMessage());
             }
+        }
+
+        private void route(Request.Hello hello) {
+            String address = target;
+            if (address == null) {
+                dial(destinations.lockManager(), hello);
+                return;
+            }
+            var _ = destinations
+                    .isNode(address, hello.token(), channel.eventLoop())
+                    .whenComplete((known, failure) -> dial(failure == null && known ? address : "", hello));
         }
 
         private void dial(String address, Request.Hello hello) {
@@ -132,8 +148,12 @@ final class Detours implements AutoCloseable {
             };
         }
 
-        /** Any thread may call this. */
+        /** Any thread may call this. A relay says nothing, since its refusal would pass for that of the node that was named. */
         private void reject(ErrorCode code, String message) {
+            if (namesTarget) {
+                Sockets.close(channel);
+                return;
+            }
             byte[] frame = new FrameWriter()
                     .add(new Reply.Rejected(code, message))
                     .finish()

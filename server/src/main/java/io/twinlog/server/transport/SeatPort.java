@@ -23,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Listens on a seat's address, and tells nodes from clients by the first four bytes that they send. */
@@ -51,9 +50,8 @@ public final class SeatPort implements AutoCloseable {
 
     private @Nullable Channel listener;
 
-    /** @param lockManager asked on the loop for an address, which is empty if none is known */
-    public SeatPort(Loop loop, TcpPeerNetwork peers, WorkerThreads workers, Guard guard, Supplier<String> lockManager) {
-        this.detours = new Detours(guard.tls(), loop, lockManager);
+    public SeatPort(Loop loop, TcpPeerNetwork peers, WorkerThreads workers, Guard guard, Destinations destinations) {
+        this.detours = new Detours(guard.tls(), loop, destinations);
         this.loop = loop;
         this.peers = peers;
         this.workers = workers;
@@ -131,9 +129,9 @@ public final class SeatPort implements AutoCloseable {
                 client.moveToWorker(counting(context.channel(), 1), sizes);
                 return;
             }
-            if (magic == Wire.DETOUR_MAGIC) {
+            if (magic == Wire.DETOUR_MAGIC || magic == Wire.RELAY_MAGIC) {
                 Channel client = context.channel();
-                context.pipeline().replace(this, null, detours.newReader(client, counting(client, 2), sizes));
+                context.pipeline().replace(this, null, detours.newReader(magic, client, counting(client, 2), sizes));
                 return;
             }
             sizes.follow(() -> NODE_READ_BYTES);

@@ -440,6 +440,7 @@ components:
         lockManager: {oneOf: [{$ref: "#/components/schemas/LockManager"}, {type: "null"}]}
         reset: {oneOf: [{$ref: "#/components/schemas/Reset"}, {type: "null"}]}
         clockUnconfirmed: {type: boolean, description: Disk rows do not expire until `twinlog clock confirm`}
+        credentialsUnconfirmed: {type: boolean, description: Only the root token works until `twinlog credentials confirm`}
         mayLoseOne: {type: boolean, description: Both groups would outlast one more node going down}
         clusterId: {type: string}
         version: {$ref: "#/components/schemas/Version"}

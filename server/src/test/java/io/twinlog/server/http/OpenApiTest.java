@@ -29,7 +29,7 @@ class OpenApiTest {
     void itDescribesExactlyTheRoutes() {
         Router router = new Router();
         new DataRoutes().addTo(router);
-        new OperatorRoutes(null, List::of).addTo(router);
+        new OperatorRoutes(null, new Drain(), List::of).addTo(router);
         List<String> described = new ArrayList<>();
         description
                 .get("paths")

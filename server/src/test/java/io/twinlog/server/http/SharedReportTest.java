@@ -53,7 +53,7 @@ class SharedReportTest {
                     return new CompletableFuture<>();
                 });
         Router router = new Router();
-        new OperatorRoutes(node, List::of).addTo(router);
+        new OperatorRoutes(node, new Drain(), List::of).addTo(router);
         HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path);
         Caller caller = new Caller(new Gateways(node, null, null, 1), head, System.nanoTime(), () -> true);
         Router.Match match = router.match("GET", path, new HttpCall.Content(caller, head, new byte[0], Runnable::run));

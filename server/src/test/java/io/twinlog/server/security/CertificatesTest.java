@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CertificatesTest {
     @Test
@@ -27,5 +29,22 @@ class CertificatesTest {
         assertThatThrownBy(() -> own.renewNode("n1", List.of(), Duration.ofDays(1)))
                 .hasMessageContaining("is not the key of");
         assertThat(own.certificate("n1")).hasContent(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"db1", "DB-1.example.test", "db1.example.test.", "10.0.0.1", "::1", "1db.test"})
+    void aNodeTakesTheCertificateThatWasMadeForItsHost(String host, @TempDir Path folder) throws Exception {
+        Certificates files = new Certificates(folder);
+        files.createAuthority();
+        files.createNode("n1", List.of(host, "*.pods.test"), Duration.ofDays(1));
+        new Tls(files.certificate("n1"), files.key("n1"), files.authority()).checkFor(host);
+        assertThat(files.names("n1", List.of(host))).isTrue();
+        assertThat(files.names("n1", List.of(host, "moved"))).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"project_db_1", "-db", "db-.test", "a..b", "", "db 1", "db1:7400", "a.*.test"})
+    void aHostThatTlsCannotCheckIsRefused(String host) {
+        assertThatThrownBy(() -> Certificates.checkHost(host)).hasMessageContaining("TLS cannot check the host");
     }
 }
