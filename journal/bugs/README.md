@@ -376,3 +376,11 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A repeated `revoke` waited for no node](a-repeated-revoke-waits-for-nobody.md) | Fixed |
 | [A mirror kept a wrong row after the cluster had repaired it](a-mirror-keeps-a-wrong-row.md) | Fixed |
 | [A node stopped itself during a failover](a-node-stopped-itself-in-a-failover.md) | Open |
+| [After pods swapped addresses, a ready node refused every write](swapped-addresses.md) | Fixed |
+| [A failing name server turned a short cut into an outage](a-failing-name-server-stops-the-cluster.md) | Fixed |
+| [Commands failed through a forwarded port](commands-fail-through-a-forwarded-port.md) | Fixed |
+| [Watches and planned stops failed behind a proxy](proxies-and-balancers.md) | Fixed |
+| [A node's JVM flags broke the commands beside it](node-options-reach-commands.md) | Fixed |
+| [`certs` made certificates that the node refused](certs-accepts-bad-hosts.md) | Fixed |
+| [The wrong alert fired for unconfirmed credentials, and none for a crowded rack](missing-alerts.md) | Fixed |
+| [`import` hid repeated keys, and `backup --to -` made a file](import-and-backup-mislead.md) | Fixed |
