@@ -25,6 +25,10 @@
       <version>3.3.1</version>
     </dependency>
     <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.twinlog</groupId>
       <artifactId>twinlog-launcher</artifactId>
       <scope>test</scope>

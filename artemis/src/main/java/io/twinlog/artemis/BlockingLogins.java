@@ -2,7 +2,8 @@ package io.twinlog.artemis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.twinlog.broker.passwords.PasswordHash;
+import io.twinlog.broker.Login;
+import io.twinlog.broker.Logins;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -37,11 +38,11 @@ final class BlockingLogins {
 
     /** The login's roles. Empty if it was refused or revoked. */
     Optional<Set<String>> await(Login login) throws TimeoutException {
-        boolean isSlow = awaitRow(login).passwords().stream().anyMatch(PasswordHash::isSlow);
+        boolean isSlow = awaitRow(login.isSlowToCheck());
         boolean hasPlace = isSlow && slowHashWaits.tryAcquire();
         try {
             // With no place there is time only for an outcome that is remembered. The check goes on, for the next try.
-            within(isSlow && !hasPlace ? PATIENCE_MILLIS / 100 : PATIENCE_MILLIS, login.verdict);
+            within(isSlow && !hasPlace ? PATIENCE_MILLIS / 100 : PATIENCE_MILLIS, login.verdict());
             return login.roles();
         } catch (CompletionException failure) {
             throw new TimeoutException("the password could not be checked in time: " + failure.getCause());
@@ -50,12 +51,12 @@ final class BlockingLogins {
         }
     }
 
-    private User awaitRow(Login login) throws TimeoutException {
-        if (outOfReach.get() && !login.firstRead.isDone()) {
+    private boolean awaitRow(CompletableFuture<Boolean> isSlow) throws TimeoutException {
+        if (outOfReach.get() && !isSlow.isDone()) {
             throw new TimeoutException("Twinlog is out of reach");
         }
         try {
-            return within(PATIENCE_MILLIS, login.firstRead);
+            return within(PATIENCE_MILLIS, isSlow);
         } catch (CompletionException failure) {
             if (!outOfReach.getAndSet(true)) {
                 probe();
@@ -68,10 +69,10 @@ final class BlockingLogins {
         return outcome.copy().orTimeout(millis, TimeUnit.MILLISECONDS).join();
     }
 
-    /** {@link UserReads} pauses after each failure. */
+    /** The logins pause after each read that fails. */
     private void probe() {
         Login nobody = logins.open("", new byte[0], null, () -> {});
-        var unused = nobody.firstRead.whenComplete((row, error) -> {
+        var unused = nobody.isSlowToCheck().whenComplete((row, error) -> {
             logins.end(nobody);
             if (error == null) {
                 outOfReach.set(false);

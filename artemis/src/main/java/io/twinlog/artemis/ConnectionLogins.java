@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.twinlog.broker.Login;
+import io.twinlog.broker.Logins;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -142,7 +144,7 @@ final class ConnectionLogins {
             }
             Login login = logins.open(given.user(), given.password().getBytes(UTF_8), null, this::close);
             own.put(keyOf(given), login);
-            var unused = login.verdict.whenComplete((verdict, error) -> {
+            var unused = login.verdict().whenComplete((verdict, error) -> {
                 if (verdict != Login.Verdict.ACCEPTED) {
                     AFTER_A_REFUSAL.execute(this::closeUnlessLoggedIn);
                 }
@@ -172,12 +174,12 @@ final class ConnectionLogins {
             closed = true;
             dormant.values().forEach(logins::end);
             for (Login login : own.values()) {
-                var unused = login.verdict.whenComplete((verdict, error) -> logins.end(login));
+                var unused = login.verdict().whenComplete((verdict, error) -> logins.end(login));
             }
         }
 
         private static boolean hasFailed(Login login) {
-            return login.verdict.isDone() && login.roles().isEmpty();
+            return login.verdict().isDone() && login.roles().isEmpty();
         }
 
         private static List<String> keyOf(Credentials given) {

@@ -5,6 +5,7 @@ import io.netty.handler.codec.mqtt.MqttConnectPayload;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
 import io.netty.handler.codec.mqtt.MqttVersion;
+import io.twinlog.broker.Request;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -28,6 +29,18 @@ final class Connects {
         return isMqtt5(connect)
                 ? expiry != null && !expiry.value().equals(0)
                 : !connect.variableHeader().isCleanSession();
+    }
+
+    static Request request(MqttConnectMessage connect, String address, boolean takesOver) {
+        MqttConnectPayload client = connect.payload();
+        return new Request(
+                client.clientIdentifier(),
+                client.userName(),
+                client.passwordInBytes(),
+                address,
+                takesOver,
+                connect.variableHeader().isCleanSession(),
+                sessionGoesOn(connect));
     }
 
     /** What the packet alone shows that the plugin or Artemis would refuse. */

@@ -1,7 +1,7 @@
 package io.twinlog.artemis;
 
+import io.twinlog.broker.ConnectionListener;
 import io.twinlog.protocol.Version;
-import io.twinlog.registry.Loss;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -71,7 +71,7 @@ final class LocalIds {
         latest.put(clientId, place);
         var unused = place.gone.runAfterBoth(released, () -> forget(clientId, place));
         if (other != null) {
-            other.holder.onLost(Loss.DISPLACED);
+            other.holder.onClose(ConnectionListener.Why.DISPLACED);
         }
         return Optional.of(turn);
     }

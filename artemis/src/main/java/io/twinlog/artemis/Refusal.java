@@ -7,6 +7,7 @@ import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUS
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_IDENTIFIER_REJECTED;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_NOT_AUTHORIZED;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_NOT_AUTHORIZED_5;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_QUOTA_EXCEEDED;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE_5;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_USE_ANOTHER_SERVER;
@@ -16,6 +17,7 @@ import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
+import io.twinlog.broker.Denied;
 import io.twinlog.client.TwinlogException;
 
 /** Why a CONNECT is refused, with its codes in MQTT 3 and 5. */
@@ -24,6 +26,7 @@ enum Refusal {
     BAD_ID(CONNECTION_REFUSED_IDENTIFIER_REJECTED, CONNECTION_REFUSED_CLIENT_IDENTIFIER_NOT_VALID),
     BAD_METHOD(CONNECTION_REFUSED_NOT_AUTHORIZED, CONNECTION_REFUSED_BAD_AUTHENTICATION_METHOD),
     BY_ARTEMIS(CONNECTION_REFUSED_NOT_AUTHORIZED, CONNECTION_REFUSED_NOT_AUTHORIZED_5),
+    OVER_LIMIT(CONNECTION_REFUSED_NOT_AUTHORIZED, CONNECTION_REFUSED_QUOTA_EXCEEDED),
     ELSEWHERE(CONNECTION_REFUSED_SERVER_UNAVAILABLE, CONNECTION_REFUSED_USE_ANOTHER_SERVER),
     UNAVAILABLE(CONNECTION_REFUSED_SERVER_UNAVAILABLE, CONNECTION_REFUSED_SERVER_UNAVAILABLE_5);
 
@@ -36,12 +39,13 @@ enum Refusal {
     }
 
     static Refusal of(Throwable error) {
-        if (!(TwinlogException.unwrap(error) instanceof TwinlogException failure)) {
+        if (!(TwinlogException.unwrap(error) instanceof Denied denied)) {
             return UNAVAILABLE;
         }
-        return switch (failure.code()) {
-            case TOO_LARGE, ABORTED -> BAD_ID;
-            default -> UNAVAILABLE;
+        return switch (denied.reason()) {
+            case BAD_USER, KICKED -> BAD_USER;
+            case BAD_ID, ID_IN_USE -> BAD_ID;
+            case LIMIT -> OVER_LIMIT;
         };
     }
 

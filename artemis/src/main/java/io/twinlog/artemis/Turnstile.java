@@ -6,20 +6,16 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.mqtt.MqttConnAckMessage;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
-import io.netty.handler.codec.mqtt.MqttConnectPayload;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.FutureListener;
-import io.twinlog.client.Arguments;
+import io.twinlog.broker.Connection;
+import io.twinlog.broker.ConnectionListener;
+import io.twinlog.broker.Login;
 import io.twinlog.protocol.Version;
-import io.twinlog.registry.Admission;
-import io.twinlog.registry.Arrival;
 import io.twinlog.registry.Claimant;
-import io.twinlog.registry.Listener;
-import io.twinlog.registry.Loss;
-import io.twinlog.registry.Registration;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,10 +32,11 @@ import org.jspecify.annotations.Nullable;
  * <p>A client that has sent its packets and left takes no ID, since its next connection may have that by now. They are still delivered,
  * apart from its {@link Resends}.
  */
-final class Turnstile extends ChannelDuplexHandler implements Listener {
+final class Turnstile extends ChannelDuplexHandler implements ConnectionListener {
     private static final byte SESSION_TAKEN_OVER = (byte) 0x8E;
     private static final byte SERVER_SHUTTING_DOWN = (byte) 0x8B;
     private static final byte NOT_AUTHORIZED = (byte) 0x87;
+    private static final byte ADMINISTRATIVE_ACTION = (byte) 0x98;
 
     private enum State {
         NEW,
@@ -58,6 +55,9 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
     private final Intake.Ticket ticket;
     /** Completes once Artemis will do no more for this connection. */
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+
+    /** Completes after that, once Twinlog too has forgotten it. */
+    private CompletableFuture<?> released = ended;
 
     private State state = State.NEW;
     private @Nullable MqttConnectMessage connect;
@@ -79,7 +79,7 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
 
     private boolean closed;
     private @Nullable Throwable failure;
-    private @Nullable Loss loss;
+    private @Nullable Why loss;
     private volatile @Nullable ChannelHandlerContext context;
 
     Turnstile(Store store, ArtemisSide artemis, LocalIds ids, HeldPackets held, Intake.Ticket ticket) {
@@ -127,7 +127,7 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
     }
 
     private void onBacklogLost(Throwable cause) {
-        store.noteUnavailable(new IOException("what a client sent before its CONNACK cannot be kept: " + cause));
+        store.broker.noteUnavailable(new IOException("what a client sent before its CONNACK cannot be kept: " + cause));
         if (state == State.ADMITTING) {
             closeWith(Refusal.UNAVAILABLE.answer(speaksMqtt5));
         } else {
@@ -145,7 +145,7 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
             sessionLasts = !idIsAssigned && Connects.sessionLasts(first);
             connect = idIsAssigned ? Connects.withNewId(first) : first;
             ids.arrive(clientId(), this, ended);
-            Connects.flaw(first).ifPresentOrElse(this::refuse, () -> then(store.arrive(), this::checkUser));
+            Connects.flaw(first).ifPresentOrElse(this::refuse, this::checkUser);
         } else if (state == State.ADMITTING && !isConnect) {
             held.add(message);
         } else if ((state == State.CONNECTING || state == State.OPEN || replays) && !isConnect) {
@@ -176,36 +176,31 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
                         context().executor());
     }
 
-    private void checkUser(Arrival arrival) {
-        MqttConnectPayload client = connect().payload();
-        Login own = store.logins.open(
-                client.userName(), client.passwordInBytes(), clientId(), () -> onItsThread(this::onRevoked));
-        var unusedEnd = ended.thenRun(() -> store.logins.end(own));
-        store.connectionLogins.note(artemis.connection, own);
-        then(own.verdict, verdict -> {
-            switch (verdict) {
-                case BAD_USER -> refuse(Refusal.BAD_USER);
-                case BAD_ID -> refuse(Refusal.BAD_ID);
-                case ACCEPTED -> then(ticket.await(Intake.Step.VETTING), unused -> askArtemis(own, arrival));
-            }
+    private void checkUser() {
+        Connection own = store.broker.connect(
+                Connects.request(connect(), artemis.connection.getRemoteAddress(), artemis.allowsTakeovers()), this);
+        released = ended.thenCompose(over -> {
+            own.confirmClosed();
+            return own.release();
         });
+        store.connectionLogins.note(artemis.connection, own.login());
+        then(own.checked(), accepted -> then(ticket.await(Intake.Step.VETTING), unused -> askArtemis(own)));
     }
 
-    private void askArtemis(Login found, Arrival arrival) {
+    private void askArtemis(Connection own) {
         then(artemis.objection(connect().payload(), speaksMqtt5), objection -> {
             ticket.leave();
-            objection.ifPresentOrElse(this::closeWith, () -> onAccepted(found, arrival));
+            objection.ifPresentOrElse(this::closeWith, () -> onAccepted(own));
         });
     }
 
-    private void onAccepted(Login accepted, Arrival arrival) {
-        login = accepted;
-        CompletableFuture<Arrival> dated =
-                held.hasSentAhead() ? arrival.noteOwnerAsync(clientId()) : CompletableFuture.completedFuture(arrival);
-        then(held.catchUp().thenCompose(unused -> dated), this::askForId);
+    private void onAccepted(Connection own) {
+        login = own.login();
+        CompletableFuture<?> dated = held.hasSentAhead() ? own.noteOwner() : CompletableFuture.completedFuture(true);
+        then(held.catchUp().thenCompose(unused -> dated), unused -> askForId(own));
     }
 
-    private void askForId(Arrival arrival) {
+    private void askForId(Connection own) {
         Optional<LocalIds.Place> owner = ids.latest(clientId())
                 .filter(local -> !artemis.allowsTakeovers()
                         || !claimant().mayDisplace(local.holder().claimant()));
@@ -216,29 +211,18 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
             var unusedClose = context().channel().close();
             deliverWithoutAdmission(false);
         } else if (owner.isEmpty()) {
-            admit(arrival);
+            admit(own);
         } else if (owner.get().holder().isOpen()) {
             refuse(Refusal.BAD_ID);
         } else {
-            then(owner.get().released(), unused -> admit(arrival));
+            then(owner.get().released(), unused -> admit(own));
         }
     }
 
-    private void admit(Arrival arrival) {
-        Arrival ofUser = arrival.as(claimant());
-        CompletableFuture<Admission> admission = artemis.allowsTakeovers()
-                ? ofUser.admitAsync(clientId(), Arguments.none(), this)
-                : ofUser.admitIfFreeAsync(clientId(), Arguments.none(), this);
-        var unusedCancel = ended.thenRun(() -> admission.cancel(false));
-        CompletableFuture<Boolean> released = ended.thenCompose(over -> admission)
-                .thenCompose(admitted -> {
-                    Registration registration = admitted.registration();
-                    registration.release();
-                    return registration.gone();
-                });
+    private void admit(Connection own) {
         then(
-                admission,
-                admitted -> ids.queue(clientId(), this, admitted.version(), ended, released)
+                own.takeId(),
+                taken -> ids.queue(clientId(), this, own.admittedAt(), ended, released)
                         .ifPresentOrElse(this::passOnAt, () -> refuse(Refusal.UNAVAILABLE)));
     }
 
@@ -288,15 +272,15 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
             state = State.OPEN;
             ticket.leave();
             if (loss != null) {
-                onLost(loss);
+                onClose(loss);
             }
         }
     }
 
     /** From any thread. */
     @Override
-    public void onLost(Loss why) {
-        onItsThread(() -> lose(why));
+    public void onClose(Why why) {
+        onItsThread(why == Why.USER ? this::onRevoked : () -> lose(why));
     }
 
     private void onItsThread(Runnable task) {
@@ -307,12 +291,17 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
         }
     }
 
-    private void lose(Loss why) {
+    private void lose(Why why) {
         loss = why;
         if (state == State.ADMITTING && !onlyDelivers) {
             refuse(Refusal.UNAVAILABLE);
         } else if (state == State.OPEN) {
-            disconnect(why == Loss.DISPLACED ? SESSION_TAKEN_OVER : SERVER_SHUTTING_DOWN);
+            disconnect(
+                    switch (why) {
+                        case DISPLACED -> SESSION_TAKEN_OVER;
+                        case KICKED -> ADMINISTRATIVE_ACTION;
+                        default -> SERVER_SHUTTING_DOWN;
+                    });
         }
     }
 
@@ -347,7 +336,7 @@ final class Turnstile extends ChannelDuplexHandler implements Listener {
     private void refuseFor(Throwable error) {
         Refusal why = Refusal.of(error);
         if (why == Refusal.UNAVAILABLE) {
-            store.noteUnavailable(error);
+            store.broker.noteUnavailable(error);
         }
         refuse(why);
     }

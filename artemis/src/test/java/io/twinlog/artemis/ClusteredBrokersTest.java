@@ -13,6 +13,7 @@ import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
 import io.netty.handler.codec.mqtt.MqttVersion;
+import io.twinlog.broker.Logins;
 import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Twinlog;
@@ -280,9 +281,10 @@ class ClusteredBrokersTest {
         };
         plugins.get(1).afterCreateConnection(connection);
         putUser("lasting", KEY, true, "devices");
-        Logins logins = TwinlogPlugin.storeOf("mqtt", connection).orElseThrow().logins;
-        eventually(() ->
-                assertThat(logins.open("lasting", KEY, null, () -> {}).verdict).succeedsWithin(PATIENCE));
+        Logins logins =
+                TwinlogPlugin.storeOf("mqtt", connection).orElseThrow().broker.logins();
+        eventually(() -> assertThat(logins.open("lasting", KEY, null, () -> {}).verdict())
+                .succeedsWithin(PATIENCE));
         plugins.get(0).unregistered(broker);
 
         // In an outage only a login that is in use succeeds.
@@ -351,21 +353,6 @@ class ClusteredBrokersTest {
         return subject;
     }
 
-    @Test
-    void aTableThatIsGoneHasNoUsersAndIsNoOutage() {
-        assertThat(new Users("dropped", warning -> {}).find(db, List.of("ada")).join())
-                .containsExactly(User.NOBODY);
-    }
-
-    @Test
-    void aNameWithHalfACharacterDoesNotHideTheUsersThatAreReadWithIt() {
-        assertThat(new Users("mqtt", warning -> {})
-                        .find(db, List.of("ada", "cut\uD83D", "slow"))
-                        .join())
-                .extracting(User::roles)
-                .containsExactly(Set.of("devices"), Set.of(), Set.of("devices"));
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aGuestThatBecameAUserEndsWithThatUser(boolean inAnOutage) throws Exception {
@@ -408,14 +395,6 @@ class ClusteredBrokersTest {
             }
             return assertThat(moved.answer()).isZero();
         });
-    }
-
-    @Test
-    void aNameThatIsTooLongDoesNotHideTheUsersThatAreReadWithIt() {
-        List<String> names = List.of("ada", "x".repeat(9000), "slow");
-        assertThat(new Users("mqtt", warning -> {}).find(db, names).join())
-                .extracting(User::roles)
-                .containsExactly(Set.of("devices"), Set.of(), Set.of("devices"));
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.twinlog.broker.Users;
 import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;

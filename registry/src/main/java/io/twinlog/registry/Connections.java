@@ -1,7 +1,9 @@
 package io.twinlog.registry;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Connections {
     private static final int RADIX = Character.MAX_RADIX;
+
+    /** Those that an earlier registry has given their IDs. */
+    private final Map<String, Registration> resumed = new HashMap<>();
 
     private @Nullable Registration[] byPlace = new Registration[64];
     private int[] freePlaces = new int[64];
@@ -33,28 +38,35 @@ final class Connections {
         registration.number = ++lastNumber;
         registration.place = free > 0 ? freePlaces[--free] : used++;
         byPlace[registration.place] = registration;
+        if (registration.resumedId != null) {
+            resumed.put(registration.resumedId, registration);
+        }
     }
 
     synchronized void remove(Registration registration) {
         if (registration.equals(byPlace[registration.place])) {
             byPlace[registration.place] = null;
             freePlaces[free++] = registration.place;
+            resumed.remove(registration.resumedId);
         }
     }
 
     String idOf(Registration registration) {
+        if (registration.resumedId != null) {
+            return registration.resumedId;
+        }
         return prefix + Long.toString(registration.number, RADIX) + ":" + Integer.toString(registration.place, RADIX);
     }
 
     /** Null if the connection is gone, or belonged to an earlier broker of the same name. */
     @Nullable
-    Registration find(String id) {
+    synchronized Registration find(String id) {
         Registration found =
                 id.startsWith(prefix) ? at(Integer.parseInt(id, id.lastIndexOf(':') + 1, id.length(), RADIX)) : null;
-        return found != null && idOf(found).equals(id) ? found : null;
+        return found != null && idOf(found).equals(id) ? found : resumed.get(id);
     }
 
-    private synchronized @Nullable Registration at(int place) {
+    private @Nullable Registration at(int place) {
         return place < used ? byPlace[place] : null;
     }
 

@@ -15,11 +15,13 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A broker's lease and its watches on the two tables. Whenever one of them breaks it mends it, and begins a new term. */
@@ -87,36 +89,48 @@ final class Presence {
     private synchronized CompletableFuture<Boolean> startWatch(Function<TableDefinition, CompletableFuture<?>> create) {
         Watches next = new Watches();
         watches = next;
-        return create.apply(programs.clientsTable())
-                .thenCompose(created -> create.apply(programs.noticesTable()))
-                .thenCompose(created -> programs.byUser ? addUserColumns() : CompletableFuture.completedFuture(true))
+        return createTables(create)
                 // The first is only to hear of a drop.
                 .thenCompose(created -> next.add(programs.clients, event -> {}))
                 .thenCompose(watching -> next.add(programs.notices, this::onEvent))
                 .whenComplete((watching, error) -> next.onStarted(error == null));
     }
 
+    CompletableFuture<Boolean> createTables(Function<TableDefinition, CompletableFuture<?>> create) {
+        return create.apply(programs.clientsTable())
+                .thenCompose(created -> create.apply(programs.noticesTable()))
+                .thenCompose(created -> programs.addedColumns.additions().isEmpty()
+                        ? CompletableFuture.completedFuture(true)
+                        : addColumns());
+    }
+
     /** A broker that may not change the table waits for somebody who may. */
-    private CompletableFuture<Boolean> addUserColumns() {
+    private CompletableFuture<Boolean> addColumns() {
         return db.tables().schemaAsync().thenCompose(schema -> {
-            if (schema.find(programs.clients).filter(Presence::hasUserColumns).isPresent()) {
+            if (schema.find(programs.clients).filter(this::hasAddedColumns).isPresent()) {
                 return CompletableFuture.completedFuture(true);
             }
             return db.tables()
-                    .changeAsync(programs.clients, Programs.USER_COLUMNS)
+                    .changeAsync(programs.clients, programs.addedColumns)
                     .thenApply(added -> true)
-                    .exceptionallyCompose(error -> CompletableFuture.failedFuture(
-                            isForbidden(error)
-                                    ? TwinlogException.of(
-                                            ErrorCode.NO_SUCH_COLUMN,
-                                            "this broker may not add the columns that it needs. Run: twinlog table change "
-                                                    + programs.clients + " --add user:string --add userRank:bytes")
-                                    : error));
+                    .exceptionallyCompose(
+                            error -> CompletableFuture.failedFuture(isForbidden(error) ? lackOfColumns() : error));
         });
     }
 
-    private static boolean hasUserColumns(Table clients) {
-        return Programs.USER_COLUMNS.additions().stream()
+    private TwinlogException lackOfColumns() {
+        String flags = programs.addedColumns.additions().stream()
+                .map(added -> " --add " + added.column().name() + ":"
+                        + added.column().type().name().toLowerCase(Locale.ROOT))
+                .collect(Collectors.joining());
+        return TwinlogException.of(
+                ErrorCode.NO_SUCH_COLUMN,
+                "this broker may not add the columns that it needs. Run: twinlog table change " + programs.clients
+                        + flags);
+    }
+
+    private boolean hasAddedColumns(Table clients) {
+        return programs.addedColumns.additions().stream()
                 .allMatch(added -> clients.definition().columns().contains(added.column()));
     }
 

@@ -21,6 +21,7 @@ import io.twinlog.client.Result;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
@@ -64,7 +65,8 @@ final class Programs {
     static final String YIELDS = "a later connection has found the client ID free";
 
     /** They are added to the table of clients, so that brokers which know it without them can still open it. */
-    static final TableChange USER_COLUMNS = TableChange.NONE.add("user", STRING).add("userRank", BYTES);
+    private static final TableChange USER_COLUMNS =
+            TableChange.NONE.add("user", STRING).add("userRank", BYTES);
 
     private static final Expression NULL = value(Value.NULL);
 
@@ -72,6 +74,9 @@ final class Programs {
 
     private static final Claim CLAIM = Claim.INSTANCE;
     private static final Columns ID = with("id", CLAIM.clientId());
+
+    /** A column of the table of clients that the broker's own code fills. */
+    record OwnColumn(String name, ColumnType type, Expression value) {}
 
     /** An admission's transaction, and its step that writes the ID's row. */
     record Admit(Prepared program, RowStep claim) {}
@@ -118,6 +123,9 @@ final class Programs {
     final String clients;
     final String notices;
     final boolean byUser;
+    /** The columns that the table of clients needs beyond its definition. */
+    final TableChange addedColumns;
+
     final Admit admit;
     final Admit admitIfFree;
     final Restoration restore;
@@ -135,12 +143,14 @@ final class Programs {
     final Prepared look;
 
     private final String broker;
+    private final Columns addedValues;
     private final BiConsumer<Steps, Expression> cleanUp;
 
     Programs(
             String name,
             String broker,
             boolean byUser,
+            List<OwnColumn> ownColumns,
             BiConsumer<Steps, Claim> check,
             BiConsumer<Steps, Claim> rows,
             BiConsumer<Steps, Expression> cleanUp) {
@@ -149,6 +159,14 @@ final class Programs {
         this.broker = broker;
         this.byUser = byUser;
         this.cleanUp = cleanUp;
+        TableChange added = byUser ? USER_COLUMNS : TableChange.NONE;
+        Columns values = byUser ? with("user", Claim.USER).and("userRank", Claim.USER_RANK) : Columns.NONE;
+        for (OwnColumn column : ownColumns) {
+            added = added.add(column.name, column.type);
+            values = values.and(column.name, column.value);
+        }
+        addedColumns = added;
+        addedValues = values;
 
         Steps admission = new Steps();
         check.accept(admission, CLAIM);
@@ -226,9 +244,10 @@ final class Programs {
         return steps.prepare();
     }
 
-    /** Whether one of the registry's own tables was dropped, or still lacks the {@link #USER_COLUMNS}. {@link Presence} mends both. */
+    /** Whether one of the registry's own tables was dropped, or still lacks the {@link #addedColumns}. {@link Presence} mends both. */
     boolean lacksOwnTable(TwinlogException error) {
-        return (error.code() == ErrorCode.NO_SUCH_TABLE || (byUser && error.code() == ErrorCode.NO_SUCH_COLUMN))
+        return (error.code() == ErrorCode.NO_SUCH_TABLE
+                        || (!addedColumns.equals(TableChange.NONE) && error.code() == ErrorCode.NO_SUCH_COLUMN))
                 && (error.detail().contains(clients) || error.detail().contains(notices));
     }
 
@@ -244,8 +263,7 @@ final class Programs {
         Columns row = ID.and("broker", broker)
                 .and("connection", CLAIM.connection())
                 .and("since", Expression.Context.POSITION);
-        Columns user = byUser ? with("user", Claim.USER).and("userRank", Claim.USER_RANK) : Columns.NONE;
-        return steps.put(clients, row.and(order).and(user)).lease(CLAIM.lease());
+        return steps.put(clients, row.and(order).and(addedValues)).lease(CLAIM.lease());
     }
 
     /** Tests the row's rank and that of the connection that comes back, taking the two that count between them. */

@@ -43,6 +43,10 @@ public final class Registration {
     long number;
     int place;
 
+    /** The ID that its admission gave it, if it was resumed. */
+    @Nullable
+    String resumedId;
+
     /** Set if its rows may have been put back without its listener hearing of it, or if it must be vouched for. */
     private volatile boolean mustWrite;
 
@@ -101,6 +105,10 @@ public final class Registration {
     /** An ID that no other connection of this cluster has ever had. */
     public String connection() {
         return registry.connections.idOf(this);
+    }
+
+    public synchronized Standing standing() {
+        return new Standing(clientId, connection(), new Version(admittedInEpoch, admittedAtPosition), yields, claimant);
     }
 
     /** False once it was released, or the registry has heard of its loss. */
@@ -180,6 +188,17 @@ public final class Registration {
         admittedInEpoch = version.epoch();
         admittedAtPosition = version.position();
         state = State.LIVE;
+    }
+
+    /** Its row may be gone, or be under the lease of an earlier registry, so it is put back as after a reset. */
+    synchronized void onResumed() {
+        handedOver = true;
+        mustWrite = true;
+        mayOutliveTakeover = true;
+        if (earlyLoss != null) {
+            lose(earlyLoss);
+        }
+        registry.repairs.add(this);
     }
 
     /** The user now has the registration, and may hear what has happened since the admission. */

@@ -4,12 +4,15 @@ import static io.twinlog.client.Columns.with;
 
 import io.twinlog.client.Arguments;
 import io.twinlog.client.ClientThreads;
+import io.twinlog.client.Lease;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Expression;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,9 +20,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +45,7 @@ public final class Registry implements AutoCloseable {
         private @Nullable BiConsumer<Steps, Claim> rows;
         private BiConsumer<Steps, Expression> cleanUp = (steps, connection) -> {};
         private boolean byUser;
+        private final List<Programs.OwnColumn> columns = new ArrayList<>();
 
         private Builder(Twinlog db, String broker) {
             this.db = db;
@@ -89,6 +95,17 @@ public final class Registry implements AutoCloseable {
             return this;
         }
 
+        /** Adds a column of your own to the table of clients, which costs less than a row of your own. */
+        public Builder column(String column, ColumnType type, Function<Claim, Expression> value) {
+            columns.add(new Programs.OwnColumn(column, type, value.apply(Claim.INSTANCE)));
+            return this;
+        }
+
+        /** Only creates the tables, for brokers that may not. */
+        public CompletableFuture<?> createTablesAsync() {
+            return new Registry(this).presence.createTables(db.tables()::createAsync);
+        }
+
         /** Creates the tables if they are missing, and returns once devices can be admitted. */
         public Registry open() {
             return db.threads().await(this::openAsync);
@@ -117,6 +134,7 @@ public final class Registry implements AutoCloseable {
 
     private final Presence presence;
     private final Executor listeners;
+    private final List<Runnable> termListeners = new CopyOnWriteArrayList<>();
     private final Set<Runnable> retries = Collections.synchronizedSet(new LinkedHashSet<>());
     private final AtomicReference<@Nullable TwinlogException> end = new AtomicReference<>();
     private final CompletableFuture<TwinlogException> ended;
@@ -124,9 +142,10 @@ public final class Registry implements AutoCloseable {
     private Registry(Builder builder) {
         db = builder.db.inEpoch(0);
         threads = db.threads();
-        keepsArguments = builder.rows != null;
+        keepsArguments = builder.rows != null || !builder.columns.isEmpty();
         BiConsumer<Steps, Claim> rows = builder.rows != null ? builder.rows : (steps, claim) -> {};
-        programs = new Programs(builder.name, builder.broker, builder.byUser, builder.check, rows, builder.cleanUp);
+        programs = new Programs(
+                builder.name, builder.broker, builder.byUser, builder.columns, builder.check, rows, builder.cleanUp);
         repairs = new Repairs(threads);
         timeoutNanos = db.timeout().toNanos();
         presence = new Presence(db, programs, builder.broker, new PresenceEvents());
@@ -152,6 +171,46 @@ public final class Registry implements AutoCloseable {
     /** Completes on the client's event thread, before the listener hears anything. Cancelling it releases the ID. */
     public CompletableFuture<Admission> admitAsync(String clientId, Arguments arguments, Listener listener) {
         return new Admitting(arrive(), timeoutNanos, false, clientId, arguments, listener).start();
+    }
+
+    /**
+     * Goes on with a connection that has stayed open while its registry was replaced. It is put back as after a reset, with the
+     * rank of its admission and with no {@linkplain Builder#check check}. The listener then hears {@link Listener#onRestored} or
+     * of its loss. A registration that this registry still has for the connection is displaced first.
+     *
+     * @param arguments those of its admission
+     */
+    public CompletableFuture<Registration> resumeAsync(Standing standing, Arguments arguments, Listener listener) {
+        Registration resumed = new Registration(
+                this, standing.clientId(), standing.wantedAFreeId(), standing.claimant(), listener, arguments.copy());
+        resumed.resumedId = standing.connection();
+        Registration earlier;
+        TwinlogException refusal;
+        synchronized (connections) {
+            earlier = isClosed() ? null : connections.find(standing.connection());
+            refusal = earlier == null ? enrol(resumed) : null;
+        }
+        if (earlier != null) {
+            earlier.lose(Loss.DISPLACED);
+            return earlier.gone()
+                    .thenCompose(gone -> resumeAsync(standing, arguments, listener))
+                    .toCompletableFuture();
+        } else if (refusal != null) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+        resumed.onAdmitted(standing.admittedAt());
+        resumed.onResumed();
+        return CompletableFuture.completedFuture(resumed);
+    }
+
+    /** The broker's present lease, for rows that belong to no client ID. */
+    public Lease lease() {
+        return term().lease;
+    }
+
+    /** Calls the listener whenever the {@link #lease} may be a new one, so that it can write such rows again. */
+    public void onNewLease(Runnable listener) {
+        termListeners.add(listener);
     }
 
     /** Notes that a device has come, for a broker that has more to do before it can admit it. */
@@ -258,6 +317,7 @@ public final class Registry implements AutoCloseable {
     private final class PresenceEvents implements Presence.Events {
         @Override
         public void onNewTerm() {
+            termListeners.forEach(Registry.this::tell);
             connections.all().forEach(Registration::next);
         }
 

@@ -1,4 +1,4 @@
-package io.twinlog.artemis;
+package io.twinlog.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

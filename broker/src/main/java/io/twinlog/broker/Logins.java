@@ -1,15 +1,18 @@
-package io.twinlog.artemis;
+package io.twinlog.broker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.twinlog.artemis.Login.Verdict;
+import io.twinlog.broker.Login.Kind;
+import io.twinlog.broker.Login.Verdict;
 import io.twinlog.broker.passwords.PasswordChecks;
 import io.twinlog.broker.passwords.PasswordHash;
+import io.twinlog.broker.policy.Policy;
+import io.twinlog.broker.policy.Rights;
+import io.twinlog.broker.policy.Subject;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,16 +31,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one rule for a broker: a connection lives only while its user's row accepts its password and client ID, and has every
- * role that it has had. Safe on any thread.
+ * role that it has had. It also keeps each login's rights current. Safe on any thread.
  *
- * <p>Only the answer of a read decides, so an outage revokes nothing. News of a change merely says whom to read next. The users
- * in use are also read in endless rounds, for a watch that is behind and for a change of the table's columns.
+ * <p>Only the answer of a read decides, so an outage revokes nothing. News of a change merely says whom to read next.
  */
-final class Logins implements AutoCloseable {
+public final class Logins implements AutoCloseable {
     /**
      * @param read how long a new login waits for its user's row
      * @param rehash how long a connection lives while its password is checked against a row's new hashes
-     * @param round the pause after each {@link #ROUND_STEP} users of a round
+     * @param round the pause after each {@linkplain BatchedReads#stepRound step of a round}
      */
     record Times(Duration read, Duration rehash, Duration round) {
         /** The slack lets the client's own error come first, which names each seat's problem. */
@@ -46,33 +48,34 @@ final class Logins implements AutoCloseable {
         }
     }
 
-    private static final int ROUND_STEP = 256;
-
     /** A user that has logins. */
     private static final class Account {
         final Set<Login> logins = new HashSet<>(2);
         /** How many accepted logins have each password, by its {@link #textOf text}. */
         final Map<String, Integer> inUse = new ConcurrentHashMap<>(1);
 
-        volatile User row = User.NOBODY;
+        volatile User row = User.MISSING;
     }
 
     private final ScheduledThreadPoolExecutor thread =
             new ScheduledThreadPoolExecutor(1, Logins::newThread, new ThreadPoolExecutor.DiscardPolicy());
     private final Map<String, Account> accounts = new ConcurrentHashMap<>();
-    private final UserReads reads;
+    private final BatchedReads<String, User> reads;
+    private final GroupPolicies groups;
     private final PasswordChecks passwords;
     private final Consumer<Set<String>> onNewRows;
     private final Times times;
-    private Iterator<String> round = Collections.emptyIterator();
 
     /** @param onNewRows hears of users that have changed or come into use, before any of their logins is accepted or revoked */
     Logins(
             Function<List<String>, CompletableFuture<List<User>>> table,
+            Function<List<Subject>, CompletableFuture<List<Policy>>> policies,
             PasswordChecks passwords,
             Consumer<Set<String>> onNewRows,
             Times times) {
-        this.reads = new UserReads(table, this::onAnswer, user -> readAgain(user, true), thread);
+        this.groups = new GroupPolicies(policies, this::onNewPolicies, thread);
+        this.reads = new BatchedReads<>(
+                names -> table.apply(names).thenCompose(groups::load), this::onAnswer, accounts.keySet(), thread);
         this.passwords = passwords;
         this.onNewRows = onNewRows;
         this.times = times;
@@ -88,47 +91,58 @@ final class Logins implements AutoCloseable {
 
     /**
      * Checks a new connection against a read that begins after this call. {@link #end} it when the connection has closed.
-     *
-     * @param onRevoked closes the connection, with no wait. It runs at most once, and only after an acceptance
      */
-    Login open(String user, byte[] password, @Nullable String clientId, Runnable onRevoked) {
-        Login login = new Login(user, password, clientId, false, onRevoked);
-        thread.execute(() -> begin(login));
-        return login;
+    public Login open(String user, byte[] password, @Nullable String clientId, Login.Listener listener) {
+        return begin(new Login(Kind.PASSWORD, user, password, clientId, listener));
+    }
+
+    /** Keeps a user's rights current, for a broker that asks about them with no password. The user need only be enabled. */
+    public Login follow(String user, Login.Listener listener) {
+        return begin(new Login(Kind.ENABLED, user, new byte[0], null, listener));
     }
 
     /**
      * For a connection that another login module has let in. It needs no row. Once one accepts its password, it is a login like
      * any other. It is also revoked if that cannot be checked.
      */
-    Login openDormant(String user, byte[] password, Runnable onRevoked) {
-        Login login = new Login(user, password, null, true, onRevoked);
+    public Login openDormant(String user, byte[] password, Login.Listener listener) {
+        Login login = new Login(Kind.NOTHING, user, password, null, listener);
+        login.isExternal = true;
+        login.rights = Rights.UNCHECKED;
         thread.execute(() -> {
             Account account = enter(login);
             login.firstRead.complete(account.row);
             judge(login, account);
-            readAgain(user, true);
+            reads.readAgain(user, true);
         });
         return login;
     }
 
-    void end(Login login) {
+    public void end(Login login) {
         thread.execute(() -> remove(login));
     }
 
     /** The user's roles, with no wait, if an open connection has this password. */
-    Optional<Set<String>> rolesInUse(String user, String password) {
+    public Optional<Set<String>> rolesInUse(String user, String password) {
         return Optional.ofNullable(accounts.get(user))
                 .filter(account -> account.inUse.containsKey(textOf(password.getBytes(UTF_8))))
                 .map(account -> account.row.roles());
     }
 
     void onChange(String user) {
-        thread.execute(() -> readAgain(user, true));
+        thread.execute(() -> reads.readAgain(user, true));
+    }
+
+    void onChange(Subject policy) {
+        policy.asUser()
+                .ifPresentOrElse(this::onChange, () -> thread.execute(() -> groups.reads.readAgain(policy, true)));
     }
 
     void onMissedChanges() {
-        thread.execute(() -> accounts.keySet().forEach(user -> readAgain(user, false)));
+        thread.execute(() -> {
+            groups.reads.readAllAgain();
+            reads.readAllAgain();
+        });
     }
 
     private Account enter(Login login) {
@@ -137,7 +151,12 @@ final class Logins implements AutoCloseable {
         return account;
     }
 
-    private void begin(Login login) {
+    Login begin(Login login) {
+        thread.execute(() -> check(login));
+        return login;
+    }
+
+    private void check(Login login) {
         Account account = enter(login);
         Future<?> timeout =
                 after(times.read, () -> fail(login, new TimeoutException("Twinlog did not answer in time")));
@@ -153,16 +172,21 @@ final class Logins implements AutoCloseable {
     }
 
     private void stepRound() {
-        round = round.hasNext() ? round : accounts.keySet().iterator();
-        for (int i = 0; i < ROUND_STEP && round.hasNext(); i++) {
-            readAgain(round.next(), false);
-        }
+        reads.stepRound();
+        groups.reads.stepRound();
         var unused = after(times.round, this::stepRound);
     }
 
-    private void readAgain(String user, boolean isUrgent) {
-        if (accounts.containsKey(user)) {
-            var unused = reads.read(user, isUrgent);
+    private void onNewPolicies(Set<Subject> changed) {
+        for (Account account : accounts.values()) {
+            if (!Collections.disjoint(changed, account.row.groups())) {
+                for (Login login : account.logins) {
+                    Login.Grant last = login.grant;
+                    if (last != null) {
+                        grant(login, last.row(), last.hash());
+                    }
+                }
+            }
         }
     }
 
@@ -184,7 +208,7 @@ final class Logins implements AutoCloseable {
     private void judgeAll(Account account, User former) {
         boolean lostARole = !account.row.roles().containsAll(former.roles());
         for (Login login : List.copyOf(account.logins)) {
-            if (lostARole && login.acceptedBy != null) {
+            if (lostARole && login.grant != null) {
                 refuse(login, Verdict.BAD_USER);
             } else if (login.firstRead.isDone()) {
                 judge(login, account);
@@ -195,14 +219,29 @@ final class Logins implements AutoCloseable {
     private void judge(Login login, Account account) {
         User row = account.row;
         PasswordHash match = login.match;
-        if (login.onRevoked == null) {
+        if (login.listener == null) {
             return;
+        } else if (login.kind == Kind.ENABLED) {
+            conclude(login, account, Optional.empty());
         } else if (match != null && row.passwords().contains(match)) {
             conclude(login, account, Optional.of(match));
-            return;
+        } else if (login.kind == Kind.SAME_HASH) {
+            String fingerprint = new String(login.password, UTF_8);
+            conclude(
+                    login,
+                    account,
+                    row.passwords().stream()
+                            .filter(hash -> Login.fingerprint(hash).equals(fingerprint))
+                            .findAny());
+        } else {
+            checkPassword(login, account);
         }
-        login.match = null;
-        if (match != null) {
+    }
+
+    private void checkPassword(Login login, Account account) {
+        User row = account.row;
+        if (login.match != null) {
+            login.match = null;
             var unused = after(times.rehash, () -> {
                 if (login.match == null) {
                     refuse(login, Verdict.BAD_USER);
@@ -213,7 +252,7 @@ final class Logins implements AutoCloseable {
                 .find(row.passwords(), login.password)
                 .whenCompleteAsync(
                         (found, error) -> {
-                            if (login.onRevoked == null || !account.row.equals(row)) {
+                            if (login.listener == null || !account.row.equals(row)) {
                                 return;
                             } else if (error != null) {
                                 fail(login, error);
@@ -225,19 +264,38 @@ final class Logins implements AutoCloseable {
     }
 
     private void conclude(Login login, Account account, Optional<PasswordHash> match) {
-        if (match.isEmpty()) {
-            if (!login.isDormant()) {
-                refuse(login, Verdict.BAD_USER);
-            }
-        } else if (login.clientId != null && !account.row.mayUse(login.clientId)) {
+        User row = account.row;
+        boolean needsNoMatch = login.grant == null
+                && (login.kind == Kind.NOTHING
+                        || (login.kind == Kind.PASSWORD_OR_NO_ROW && row.state() == User.State.MISSING));
+        if (match.isEmpty() && needsNoMatch) {
+            login.isExternal = true;
+            login.rights = Rights.UNCHECKED;
+            login.verdict.complete(Verdict.UNKNOWN_USER);
+        } else if (match.isEmpty() && (login.kind != Kind.ENABLED || row.state() != User.State.ENABLED)) {
+            refuse(login, Verdict.BAD_USER);
+        } else if (login.clientId != null && !row.mayUse(login.clientId)) {
             refuse(login, Verdict.BAD_ID);
         } else {
-            if (login.acceptedBy == null) {
+            if (login.grant == null && login.hasPassword()) {
                 account.inUse.merge(textOf(login.password), 1, Integer::sum);
             }
-            login.match = match.get();
-            login.acceptedBy = account.row;
+            login.match = match.orElse(null);
+            grant(login, row, login.match);
             login.verdict.complete(Verdict.ACCEPTED);
+        }
+    }
+
+    private void grant(Login login, User row, @Nullable PasswordHash hash) {
+        Login.Grant next = new Login.Grant(row, hash, groups.policiesOf(row), groups.limitsOf(login.user, row));
+        Login.Listener listener = login.listener;
+        if (!next.equals(login.grant)) {
+            login.rights = login.rightsBy(row, next.policies(), login.clientId);
+            login.grant = next;
+            login.isExternal = false;
+            if (listener != null && login.verdict.isDone()) {
+                listener.onChanged();
+            }
         }
     }
 
@@ -247,24 +305,33 @@ final class Logins implements AutoCloseable {
         refuse(login, Verdict.BAD_USER);
     }
 
-    /** Revokes a login that was accepted before, or is dormant. */
+    /** Revokes a login that was accepted before, or is external. Its will is then judged by what is left of its user. */
     private void refuse(Login login, Verdict why) {
-        Runnable revoke = login.acceptedBy == null && !login.isDormant() ? null : login.onRevoked;
+        Login.Listener listener = login.grant == null && !login.isExternal ? null : login.listener;
+        if (listener != null && login.grant != null) {
+            User row = Objects.requireNonNull(accounts.get(login.user)).row;
+            login.rights = row.state() == User.State.ENABLED
+                    ? login.rightsBy(row, groups.policiesOf(row), login.clientId)
+                    : Rights.NONE;
+        } else if (listener != null) {
+            login.rights = Rights.NONE;
+        }
         remove(login);
-        login.acceptedBy = null;
+        login.grant = null;
+        login.isExternal = false;
         login.verdict.complete(why);
-        if (revoke != null) {
-            revoke.run();
+        if (listener != null) {
+            listener.onRevoked();
         }
     }
 
     private void remove(Login login) {
-        login.onRevoked = null;
+        login.listener = null;
         Account account = accounts.get(login.user);
         if (account == null || !account.logins.remove(login)) {
             return;
         }
-        if (login.acceptedBy != null) {
+        if (login.grant != null && login.hasPassword()) {
             account.inUse.computeIfPresent(textOf(login.password), (text, count) -> count == 1 ? null : count - 1);
         }
         if (account.logins.isEmpty()) {

@@ -1,4 +1,4 @@
-package io.twinlog.artemis;
+package io.twinlog.broker;
 
 import java.util.List;
 

@@ -1,13 +1,15 @@
-package io.twinlog.artemis;
+package io.twinlog.broker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.artemis.Login.Verdict;
+import io.twinlog.broker.Login.Verdict;
 import io.twinlog.broker.passwords.PasswordChecks;
 import io.twinlog.broker.passwords.PasswordHash;
+import io.twinlog.broker.policy.Policy;
 import io.twinlog.launcher.Waiting;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -92,7 +94,7 @@ class LoginsTest {
     void anOutageEndsNothingAndAChangeInItCountsAfterwards() throws Exception {
         Connection open = accepted();
         network = CompletableFuture.failedFuture(new IllegalStateException("unreachable"));
-        change(User.NOBODY);
+        change(User.MISSING);
         assertThat(connect("ada", KEY).login.verdict).failsWithin(NEVER);
         assertThat(open.revoked).isNotDone();
         assertThat(logins.rolesInUse("ada", "key")).contains(Set.of("devices"));
@@ -132,7 +134,13 @@ class LoginsTest {
     @Test
     void aNewPatternEndsTheConnectionsThatItLeavesOut() {
         Connection pump = accepted();
-        change(new User(List.of(HASH), Set.of("devices"), List.of(ClientIdPattern.parse("meter-*"))));
+        change(new User(
+                User.State.ENABLED,
+                List.of(HASH),
+                Set.of("devices"),
+                null,
+                List.of(ClientIdPattern.parse("meter-*")),
+                Policy.NONE));
         pump.revoked.join();
         assertThat(connect("ada", KEY).login.verdict.join()).isEqualTo(Verdict.BAD_ID);
     }
@@ -158,7 +166,7 @@ class LoginsTest {
     void aUserWithABinaryKeyGetsItsRolesBackWithItsRow() {
         byte[] key = {(byte) 0xFF, (byte) 0xFE, (byte) 0x80};
         User binary = user(PasswordHash.of(key, 1), "devices");
-        for (User row : List.of(binary, User.NOBODY, binary)) {
+        for (User row : List.of(binary, User.MISSING, binary)) {
             change(row);
             assertThat(connect("ada", key).login.verdict.join())
                     .isEqualTo(row.equals(binary) ? Verdict.ACCEPTED : Verdict.BAD_USER);
@@ -181,12 +189,18 @@ class LoginsTest {
     }
 
     private Logins logins(PasswordChecks passwords, Logins.Times times) {
-        return new Logins(this::read, passwords, changed -> {}, times);
+        return new Logins(
+                this::read,
+                groups -> CompletableFuture.completedFuture(Collections.nCopies(groups.size(), Policy.NONE)),
+                passwords,
+                changed -> {},
+                times);
     }
 
     private CompletableFuture<List<User>> read(List<String> names) {
-        List<User> found =
-                names.stream().map(name -> rows.getOrDefault(name, User.NOBODY)).toList();
+        List<User> found = names.stream()
+                .map(name -> rows.getOrDefault(name, User.MISSING))
+                .toList();
         reads.add(names);
         return network.thenApply(isUp -> found);
     }
@@ -208,6 +222,6 @@ class LoginsTest {
     }
 
     private static User user(PasswordHash hash, String... roles) {
-        return new User(List.of(hash), Set.of(roles), List.of());
+        return new User(User.State.ENABLED, List.of(hash), Set.of(roles), null, List.of(), Policy.NONE);
     }
 }

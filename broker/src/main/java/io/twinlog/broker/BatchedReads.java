@@ -1,8 +1,10 @@
-package io.twinlog.artemis;
+package io.twinlog.broker;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,56 +15,75 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Reads users in batches. A user is in one read at a time, so its answers come in the order of its changes, and no versions need
- * comparing. Everything here runs on the given thread.
+ * Reads rows in batches, and keeps some of them fresh. A name is in one read at a time, so its answers come in the order of its
+ * changes, and no versions need comparing. Everything here runs on the given thread.
  */
-final class UserReads {
+final class BatchedReads<K, V> {
     private static final int BATCH = 64;
+    private static final int ROUND_STEP = 256;
     private static final int MOST_BATCHES = 8;
     private static final long FIRST_PAUSE_MILLIS = 16;
     private static final long LONGEST_PAUSE_MILLIS = 512;
 
-    private final Function<List<String>, CompletableFuture<List<User>>> table;
-    private final BiConsumer<List<String>, List<User>> onAnswer;
-    private final Consumer<String> onFailure;
+    private final Function<List<K>, CompletableFuture<List<V>>> table;
+    private final BiConsumer<List<K>, List<V>> onAnswer;
+    private final Set<K> followed;
     private final ScheduledExecutorService thread;
-    private final Map<String, CompletableFuture<User>> unsent = new HashMap<>();
-    private final Set<String> urgent = new LinkedHashSet<>();
-    private final Set<String> patient = new LinkedHashSet<>();
-    private final Set<String> inFlight = new HashSet<>();
+    private final Map<K, CompletableFuture<V>> unsent = new HashMap<>();
+    private final Set<K> urgent = new LinkedHashSet<>();
+    private final Set<K> patient = new LinkedHashSet<>();
+    private final Set<K> inFlight = new HashSet<>();
+    private Iterator<K> round = Collections.emptyIterator();
     private int batches;
     private long pauseMillis = FIRST_PAUSE_MILLIS;
 
     /**
-     * @param onAnswer gets each batch before those who asked for its users
-     * @param onFailure gets each user that could not be read, after them
+     * @param onAnswer gets each batch before those who asked for its rows
+     * @param followed the names whose rows are in use. It may change while it is iterated
      */
-    UserReads(
-            Function<List<String>, CompletableFuture<List<User>>> table,
-            BiConsumer<List<String>, List<User>> onAnswer,
-            Consumer<String> onFailure,
+    BatchedReads(
+            Function<List<K>, CompletableFuture<List<V>>> table,
+            BiConsumer<List<K>, List<V>> onAnswer,
+            Set<K> followed,
             ScheduledExecutorService thread) {
-        this.onFailure = onFailure;
+        this.followed = followed;
         this.table = table;
         this.onAnswer = onAnswer;
         this.thread = thread;
     }
 
     /** The answer of a read that is sent after this call. */
-    CompletableFuture<User> read(String name, boolean isUrgent) {
-        CompletableFuture<User> answer = unsent.computeIfAbsent(name, first -> new CompletableFuture<>());
+    CompletableFuture<V> read(K name, boolean isUrgent) {
+        CompletableFuture<V> answer = unsent.computeIfAbsent(name, first -> new CompletableFuture<>());
         (isUrgent ? urgent : patient).add(name);
         send();
         return answer;
     }
 
-    /** Nobody waits for this user any more. */
-    void cancel(String name) {
+    void readAgain(K name, boolean isUrgent) {
+        if (followed.contains(name)) {
+            var unused = read(name, isUrgent);
+        }
+    }
+
+    void readAllAgain() {
+        followed.forEach(name -> readAgain(name, false));
+    }
+
+    /** Reads the next few in an endless round, which covers a watch that is behind and a change of the table's columns. */
+    void stepRound() {
+        round = round.hasNext() ? round : followed.iterator();
+        for (int i = 0; i < ROUND_STEP && round.hasNext(); i++) {
+            readAgain(round.next(), false);
+        }
+    }
+
+    /** Nobody waits for this row any more. */
+    void cancel(K name) {
         unsent.remove(name);
         urgent.remove(name);
         patient.remove(name);
@@ -70,7 +91,7 @@ final class UserReads {
 
     private void send() {
         while (batches < MOST_BATCHES) {
-            List<String> names = Stream.concat(urgent.stream(), patient.stream())
+            List<K> names = Stream.concat(urgent.stream(), patient.stream())
                     .filter(name -> !inFlight.contains(name))
                     .distinct()
                     .limit(BATCH)
@@ -82,25 +103,25 @@ final class UserReads {
         }
     }
 
-    private void send(List<String> names) {
-        List<CompletableFuture<User>> answers = new ArrayList<>();
+    private void send(List<K> names) {
+        List<CompletableFuture<V>> answers = new ArrayList<>();
         names.forEach(name -> answers.add(Objects.requireNonNull(unsent.get(name))));
         names.forEach(this::cancel);
         inFlight.addAll(names);
         batches++;
         var unused = table.apply(names)
                 .whenCompleteAsync(
-                        (users, error) -> {
+                        (rows, error) -> {
                             if (error == null) {
-                                onAnswer.accept(names, users);
+                                onAnswer.accept(names, rows);
                                 for (int i = 0; i < names.size(); i++) {
-                                    answers.get(i).complete(users.get(i));
+                                    answers.get(i).complete(rows.get(i));
                                 }
                                 pauseMillis = FIRST_PAUSE_MILLIS;
                                 end(names);
                             } else {
                                 answers.forEach(answer -> answer.completeExceptionally(error));
-                                names.forEach(onFailure);
+                                names.forEach(name -> readAgain(name, true));
                                 endAfterAPause(names);
                             }
                         },
@@ -108,13 +129,13 @@ final class UserReads {
     }
 
     /** A batch that failed keeps its place, so callers may ask again at once. */
-    private void endAfterAPause(List<String> names) {
+    private void endAfterAPause(List<K> names) {
         long millis = ThreadLocalRandom.current().nextLong(pauseMillis / 2, pauseMillis);
         pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
         var unused = thread.schedule(() -> end(names), millis, TimeUnit.MILLISECONDS);
     }
 
-    private void end(List<String> names) {
+    private void end(List<K> names) {
         names.forEach(inFlight::remove);
         batches--;
         send();

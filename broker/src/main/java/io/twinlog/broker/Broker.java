@@ -1,0 +1,354 @@
+package io.twinlog.broker;
+
+import io.twinlog.broker.passwords.PasswordChecks;
+import io.twinlog.broker.policy.Subject;
+import io.twinlog.client.Options;
+import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Value;
+import io.twinlog.registry.Owner;
+import io.twinlog.registry.Registry;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One broker's use of Twinlog. It starts whether or not the cluster is up, and admits clients when it can. Safe on any thread. */
+public final class Broker implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Broker.class);
+    private static final long WARNING_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final Executor IN_A_SECOND = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+    private static final CompletableFuture<?> NOW = CompletableFuture.completedFuture(true);
+
+    public static final class Builder {
+        private final String name;
+        private final List<String> addresses;
+        private final Function<List<String>, Options> client;
+        private String tables = BrokerTables.DEFAULT;
+        private Duration ttl = Duration.ofSeconds(3);
+        private Consumer<Set<String>> onNewUsers = users -> {};
+        private Login.Kind logins = Login.Kind.PASSWORD;
+
+        private Builder(String name, List<String> addresses, Function<List<String>, Options> client) {
+            this.name = name;
+            this.addresses = List.copyOf(addresses);
+            this.client = client;
+        }
+
+        /** What the tables' names start with. The default is {@code mqtt}. */
+        public Builder tables(String prefix) {
+            tables = prefix;
+            return this;
+        }
+
+        /** How long a dead broker's client IDs and places under limits stay taken. Three seconds by default. */
+        public Builder ttl(Duration ofLease) {
+            ttl = ofLease;
+            return this;
+        }
+
+        /** For a broker that caches logins. It hears of users that have changed or come into use, before any verdict on them. */
+        public Builder onNewUsers(Consumer<Set<String>> listener) {
+            onNewUsers = listener;
+            return this;
+        }
+
+        /**
+         * Lets a client whose user has no row past {@link Connection#checked}, so that a fleet can move to Twinlog gradually. It is
+         * off by default because the broker must then check each {@linkplain Login#isExternal such login} itself. Turn it on if it
+         * does. {@link Broker#admit} still refuses them. See journal/broker-rules.md.
+         */
+        public Builder leavesUnknownUsers(boolean toTheBroker) {
+            logins = toTheBroker ? Login.Kind.PASSWORD_OR_NO_ROW : Login.Kind.PASSWORD;
+            return this;
+        }
+
+        /** Returns at once. */
+        public Broker open() {
+            return new Broker(this);
+        }
+    }
+
+    private final Builder settings;
+    private final Addresses addresses;
+    private final Users users;
+    private final Policies policies;
+    private final Logins logins;
+    private final Consumer<String> refusals = warningsNowAndThen();
+    private final AtomicBoolean isMakingTables = new AtomicBoolean();
+    /** Replaced when the nodes have become another cluster, as after a restore. */
+    private volatile Twinlog db;
+    /** Replaced after each failure. Devices that connect meanwhile wait for the present attempt. */
+    private volatile CompletableFuture<Attachment> attachment = new CompletableFuture<>();
+    /** Null until the present client's watches have been started. */
+    private volatile @Nullable Kicks kicks;
+
+    private String firstAddress;
+    private @Nullable String lastProblem;
+    private volatile boolean closed;
+
+    private Broker(Builder settings) {
+        this.settings = settings;
+        this.addresses = new Addresses(settings.addresses);
+        this.firstAddress = settings.addresses.get(0);
+        this.db = settings.client.apply(settings.addresses).connect();
+        this.users = new Users(settings.tables, warningsNowAndThen());
+        this.policies = new Policies(settings.tables, warningsNowAndThen());
+        this.logins = new Logins(
+                names -> users.find(db, names),
+                groups -> policies.find(db, groups),
+                new PasswordChecks(Logins::newThread),
+                settings.onNewUsers,
+                Logins.Times.withTimeout(db.timeout()));
+        attach();
+    }
+
+    /**
+     * @param name what the list of devices calls this broker. Give each its own
+     * @param client gives the options for some addresses, as {@link Twinlog#options(List)} does
+     */
+    public static Builder of(String name, List<String> addresses, Function<List<String>, Options> client) {
+        return new Builder(name, addresses, client);
+    }
+
+    public String name() {
+        return settings.name;
+    }
+
+    /** Its present client. Another takes its place after a restore. */
+    public Twinlog db() {
+        return db;
+    }
+
+    /** For connections that have no client ID. */
+    public Logins logins() {
+        return logins;
+    }
+
+    /** Completes once it can admit clients, or fails with the reason why it cannot yet. It goes on trying. */
+    public CompletableFuture<?> ready() {
+        return attachment.copy();
+    }
+
+    /**
+     * Checks a client's user and limits, and gives it its ID. It fails with {@link Denied} if the rules refuse it, and nothing is
+     * then left to release. Cancel it if the client leaves. The listener hears nothing unless it has succeeded.
+     */
+    public CompletableFuture<Connection> admit(Request request, ConnectionListener listener) {
+        CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
+        Connection connection = begin(
+                new Connection(this, request, Login.Kind.PASSWORD, System.currentTimeMillis(), listener, handedOver));
+        return handOver(
+                connection,
+                connection
+                        .checked()
+                        .thenCompose(accepted -> connection.takeId())
+                        .thenCompose(taken -> connection.recordSession()),
+                handedOver);
+    }
+
+    /**
+     * Goes on with a connection that an earlier {@code Broker} of this name admitted, with the rank that it had. No limit refuses
+     * it. It fails with {@link Denied} if the connection must be closed, and should be tried again after any other failure.
+     */
+    public CompletableFuture<Connection> resume(Resumption earlier, ConnectionListener listener) {
+        CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
+        Request request = new Request(
+                earlier.standing().clientId(),
+                earlier.user(),
+                earlier.hashFingerprint().getBytes(StandardCharsets.UTF_8),
+                earlier.address());
+        Connection connection =
+                begin(new Connection(this, request, Login.Kind.SAME_HASH, earlier.connectedAt(), listener, handedOver));
+        return handOver(
+                connection, connection.checked().thenCompose(accepted -> connection.resume(earlier)), handedOver);
+    }
+
+    /** Begins an admission whose steps the caller takes. It must {@linkplain Connection#release release} it, whatever comes of them. */
+    public Connection connect(Request request, ConnectionListener listener) {
+        return begin(new Connection(this, request, settings.logins, System.currentTimeMillis(), listener, NOW));
+    }
+
+    private Connection begin(Connection connection) {
+        logins.begin(connection.login());
+        return connection;
+    }
+
+    private static CompletableFuture<Connection> handOver(
+            Connection connection, CompletableFuture<?> steps, CompletableFuture<Boolean> handedOver) {
+        CompletableFuture<Connection> outcome = new CompletableFuture<>();
+        var unusedRelease = outcome.whenComplete((admitted, error) -> {
+            if (error != null) {
+                var unused = connection.release();
+            }
+        });
+        var unused = steps.whenComplete((done, error) -> {
+            if (error != null) {
+                outcome.completeExceptionally(TwinlogException.unwrap(error));
+            } else if (outcome.complete(connection)) {
+                handedOver.complete(true);
+            }
+        });
+        return outcome;
+    }
+
+    /** Who has a client ID. */
+    public CompletableFuture<Optional<Owner>> owner(String clientId) {
+        return attachment.thenCompose(open -> open.registry().ownerAsync(clientId));
+    }
+
+    /** Logs why a client could not be admitted, unless that was done lately. */
+    public void noteUnavailable(Throwable error) {
+        refusals.accept("MQTT clients are being refused: "
+                + TwinlogException.unwrap(error).getMessage());
+    }
+
+    CompletableFuture<Attachment> attachment() {
+        return attachment;
+    }
+
+    private synchronized void attach() {
+        if (closed) {
+            return;
+        }
+        Twinlog client = db;
+        String tables = settings.tables;
+        Registry.Builder registry = new Devices(client, tables)
+                .registry(settings.name)
+                .ttl(settings.ttl)
+                .check(Sessions.reading(tables));
+        attachment = BrokerTables.createBesideTheRegistry(client, tables)
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(withAdvice(error)))
+                .thenCompose(created -> watch(client))
+                .thenCompose(watching -> watching.list()
+                        .thenCompose(listed -> registry.openAsync())
+                        .thenApply(open -> new Attachment(
+                                open,
+                                new ConnectionCounts(client, open, tables, this::makeTablesAgain),
+                                new Sessions(open, tables),
+                                watching)));
+        var unused = attachment
+                .thenCompose(opened -> {
+                    lastProblem = null;
+                    LOG.info("Twinlog admits the MQTT clients of {}", settings.name);
+                    return opened.registry().ended();
+                })
+                .whenComplete((cause, error) -> attachLater(cause != null ? cause : TwinlogException.unwrap(error)));
+    }
+
+    private Throwable withAdvice(Throwable error) {
+        return Rows.is(error, ErrorCode.FORBIDDEN)
+                ? TwinlogException.of(
+                        ErrorCode.FORBIDDEN,
+                        "this broker may not make the tables that it needs. Run: twinlog brokers init --tables "
+                                + settings.tables)
+                : error;
+    }
+
+    /** The watches last as long as their client. */
+    private CompletableFuture<Kicks> watch(Twinlog client) {
+        Kicks running = kicks;
+        if (running != null) {
+            return CompletableFuture.completedFuture(running);
+        }
+        Kicks started = new Kicks(client, settings.tables);
+        kicks = started;
+        Stream<TableWatch> watches = Stream.of(
+                new TableWatch(
+                        client,
+                        users.table(),
+                        List.of(),
+                        change -> logins.onChange(change.row().getString("name")),
+                        logins::onMissedChanges),
+                new TableWatch(
+                        client,
+                        policies.table(),
+                        List.of(),
+                        change -> logins.onChange(new Subject(change.row().getString("subject"))),
+                        logins::onMissedChanges),
+                started.watch(),
+                // No subject is empty, so this one tells only of a drop.
+                new TableWatch(
+                        client,
+                        ConnectionCounts.definition(settings.tables).name(),
+                        List.of(Value.of("")),
+                        change -> {},
+                        () -> {
+                            var unused =
+                                    attachment.thenAccept(open -> open.counts().writeAllAgain());
+                        }));
+        return CompletableFuture.allOf(watches.map(TableWatch::start).toArray(CompletableFuture<?>[]::new))
+                .thenApply(all -> started);
+    }
+
+    /** An admission has missed a table. */
+    void makeTablesAgain() {
+        if (!isMakingTables.getAndSet(true)) {
+            var unused = BrokerTables.createOwn(db, settings.tables)
+                    .whenCompleteAsync((made, error) -> isMakingTables.set(false), IN_A_SECOND);
+        }
+    }
+
+    private void attachLater(Throwable cause) {
+        if (closed) {
+            return;
+        }
+        String problem = String.valueOf(cause.getMessage());
+        if (!problem.equals(lastProblem)) {
+            LOG.warn("MQTT clients are refused until Twinlog can be used: {}", problem);
+        }
+        lastProblem = problem;
+        IN_A_SECOND.execute(Rows.is(cause, ErrorCode.INCOMPATIBLE) ? () -> reconnect(problem) : this::attach);
+    }
+
+    private synchronized void reconnect(String refusal) {
+        if (!closed) {
+            firstAddress = addresses.after(firstAddress, refusal, db.seats());
+            db.close();
+            db = settings.client.apply(addresses.beginningAt(firstAddress)).connect();
+            kicks = null;
+            attach();
+        }
+    }
+
+    private static Consumer<String> warningsNowAndThen() {
+        AtomicLong nextWarning = new AtomicLong(System.nanoTime());
+        return warning -> {
+            long now = System.nanoTime();
+            long due = nextWarning.get();
+            if (now - due >= 0 && nextWarning.compareAndSet(due, now + WARNING_PAUSE_NANOS)) {
+                LOG.warn(warning);
+            }
+        };
+    }
+
+    /** Frees its client IDs at once. */
+    @Override
+    public synchronized void close() {
+        closed = true;
+        if (attachment.isDone() && !attachment.isCompletedExceptionally() && !db.isClosed()) {
+            attachment.join().registry().close();
+        }
+        abandon();
+    }
+
+    /** Like {@link #close}, but its rows stay until its lease runs out, for a successor that will resume its connections. */
+    public synchronized void abandon() {
+        closed = true;
+        logins.close();
+        db.close();
+    }
+}

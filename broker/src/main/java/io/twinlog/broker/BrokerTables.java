@@ -1,0 +1,36 @@
+package io.twinlog.broker;
+
+import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.TableDefinition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Makes the tables that brokers share, and adds the columns that those of an earlier release lack. */
+public final class BrokerTables {
+    /** What the tables' names start with, unless another is given. */
+    public static final String DEFAULT = "mqtt";
+
+    private BrokerTables() {}
+
+    /** It needs the right {@code admin} only if something is missing. */
+    public static CompletableFuture<?> create(Twinlog db, String tables) {
+        return createBesideTheRegistry(db, tables)
+                .thenCompose(made -> new Devices(db, tables).registry("").createTablesAsync());
+    }
+
+    static CompletableFuture<?> createBesideTheRegistry(Twinlog db, String tables) {
+        return createOwn(db, tables)
+                .thenCompose(made -> db.tables().createAsync(new Policies(tables, warning -> {}).definition()))
+                .thenCompose(made -> new Users(tables, warning -> {}).create(db));
+    }
+
+    /** Those that only brokers write. A running broker makes no others again, since an empty table of policies allows everything. */
+    static CompletableFuture<?> createOwn(Twinlog db, String tables) {
+        CompletableFuture<?> made = CompletableFuture.completedFuture(true);
+        for (TableDefinition table :
+                List.of(ConnectionCounts.definition(tables), Kicks.definition(tables), Sessions.definition(tables))) {
+            made = made.thenCompose(before -> db.tables().createAsync(table));
+        }
+        return made;
+    }
+}

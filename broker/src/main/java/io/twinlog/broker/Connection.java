@@ -1,0 +1,361 @@
+package io.twinlog.broker;
+
+import io.twinlog.broker.ConnectionListener.Why;
+import io.twinlog.broker.Denied.Reason;
+import io.twinlog.broker.policy.Rights;
+import io.twinlog.broker.policy.Subject;
+import io.twinlog.client.Arguments;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Version;
+import io.twinlog.registry.Admission;
+import io.twinlog.registry.Arrival;
+import io.twinlog.registry.Listener;
+import io.twinlog.registry.Loss;
+import io.twinlog.registry.Owner;
+import io.twinlog.registry.Registration;
+import io.twinlog.registry.Standing;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's connection to a broker: its login, its places under the limits, and its client ID. Safe on any thread.
+ *
+ * <p>{@link Broker#admit} takes it through all its steps. A broker with checks of its own starts from {@link Broker#connect}, and
+ * waits for {@link #checked}, {@link #takeId} and {@link #recordSession} in turn.
+ */
+public final class Connection {
+    private final Broker broker;
+    private final Request request;
+    private final long connectedAt;
+    private final ConnectionListener listener;
+    private final Events events = new Events();
+    private final Login login;
+    private final CompletableFuture<Attachment> attachment;
+    /** Completes once the listener may hear of it. */
+    private final CompletableFuture<?> handedOver;
+
+    private final AtomicBoolean closed = new AtomicBoolean();
+    private volatile CompletableFuture<Arrival> arrival;
+    private volatile @Nullable Owner displaced;
+    private volatile Sessions.Holders sessions = Sessions.Holders.NONE;
+
+    // The rest is guarded by this object.
+    private final Map<Subject, ConnectionCounts.Place> places = new HashMap<>(0);
+    /** What its row was written from. Null until it has asked for its ID. */
+    private @Nullable Rights recorded;
+
+    private @Nullable CompletableFuture<Admission> admission;
+    private @Nullable Registration registration;
+    /** Set while it is being resumed. */
+    private @Nullable CompletableFuture<Boolean> restored;
+
+    private @Nullable CompletableFuture<?> released;
+
+    Connection(
+            Broker broker,
+            Request request,
+            Login.Kind kind,
+            long connectedAt,
+            ConnectionListener listener,
+            CompletableFuture<?> handedOver) {
+        this.broker = broker;
+        this.request = request;
+        this.connectedAt = connectedAt;
+        this.listener = listener;
+        this.handedOver = handedOver;
+        this.attachment = broker.attachment();
+        this.arrival = attachment.thenApply(open -> open.registry().arrive());
+        this.login = new Login(kind, request.user(), request.password(), request.clientId(), events);
+    }
+
+    public String clientId() {
+        return request.clientId();
+    }
+
+    /** An ID that no other connection has ever had, and that a resumption keeps. Only once it has its client ID. */
+    public String id() {
+        return registration().connection();
+    }
+
+    /** Of two admissions of a client ID, the later has the higher version. Only once it has its client ID. */
+    public Version admittedAt() {
+        return standing().admittedAt();
+    }
+
+    public Login login() {
+        return login;
+    }
+
+    public Rights rights() {
+        return login.rights();
+    }
+
+    /** The connection that had the client ID until this one took it. */
+    public Optional<Owner> displaced() {
+        return Optional.ofNullable(displaced);
+    }
+
+    /** Only once it has its client ID. That of a revoked connection resumes nothing. */
+    public Resumption resumption() {
+        Rights rights = login.rights();
+        String hash = Optional.ofNullable(login.grant)
+                .map(Login.Grant::hash)
+                .map(Login::fingerprint)
+                .orElse("");
+        return new Resumption(
+                registration().standing(), rights.roles(), rights.tenant(), request.address(), connectedAt, hash);
+    }
+
+    private synchronized Registration registration() {
+        return Objects.requireNonNull(registration, "the connection has not taken its client ID");
+    }
+
+    /** Completes once its user is accepted, or is left to the broker. It fails with {@link Denied} if it is neither. */
+    public CompletableFuture<?> checked() {
+        return attachment.thenCompose(open -> login.verdict).thenAccept(verdict -> {
+            if (verdict == Login.Verdict.BAD_USER) {
+                throw badUser();
+            } else if (verdict == Login.Verdict.BAD_ID) {
+                throw new Denied(Reason.BAD_ID, "the user may not have this client ID");
+            }
+        });
+    }
+
+    private static Denied badUser() {
+        return new Denied(Reason.BAD_USER, "the user or the password is wrong");
+    }
+
+    /** Call it before a wait that may take a second. See {@link Arrival#noteOwnerAsync}. */
+    public CompletableFuture<?> noteOwner() {
+        CompletableFuture<Arrival> noted = arrival.thenCompose(first -> first.noteOwnerAsync(clientId()));
+        arrival = noted;
+        return noted;
+    }
+
+    /** Takes its places under the limits, and then its client ID. Call it once, after it is {@link #checked}. */
+    public CompletableFuture<?> takeId() {
+        return attachment
+                .thenCompose(open -> takePlaces(open, false)
+                        .thenCompose(placed -> arrival)
+                        .thenCompose(this::askForId)
+                        .thenAccept(admitted -> {
+                            sessions = Sessions.holdersIn(admitted.result());
+                            displaced = admitted.displaced().orElse(null);
+                            keep(admitted.registration());
+                        }))
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(explain(error)));
+    }
+
+    private Throwable explain(Throwable error) {
+        if (Rows.is(error, ErrorCode.TOO_LARGE)) {
+            return new Denied(Reason.BAD_ID, "the client ID is too long");
+        } else if (Rows.is(error, ErrorCode.ABORTED)) {
+            return new Denied(Reason.ID_IN_USE, "the client ID is in use");
+        } else if (Rows.is(error, ErrorCode.NO_SUCH_TABLE)) {
+            broker.makeTablesAgain();
+        }
+        return error;
+    }
+
+    private synchronized CompletableFuture<?> takePlaces(Attachment open, boolean isConnected) {
+        requireWanted();
+        recorded = login.rights();
+        return count(open, isConnected);
+    }
+
+    /** Has it counted under the limits that it has now. One that is connected is never refused. */
+    private synchronized CompletableFuture<?> count(Attachment open, boolean isConnected) {
+        Login.Grant grant = login.grant;
+        Map<Subject, Long> limits = grant == null ? Map.of() : grant.limits();
+        if (released == null) {
+            for (Subject subject : List.copyOf(places.keySet())) {
+                if (!limits.containsKey(subject)) {
+                    Objects.requireNonNull(places.remove(subject)).giveBack();
+                }
+            }
+            limits.forEach((subject, most) -> places.computeIfAbsent(
+                    subject,
+                    first -> isConnected
+                            ? open.counts().take(subject)
+                            : open.counts().ask(subject, most, clientId())));
+        }
+        return CompletableFuture.allOf(
+                places.values().stream().map(place -> place.granted).toArray(CompletableFuture<?>[]::new));
+    }
+
+    private synchronized CompletableFuture<Admission> askForId(Arrival came) {
+        requireWanted();
+        Arrival ofUser = came.as(login.claimant());
+        admission = request.takesOver()
+                ? ofUser.admitAsync(clientId(), arguments(), events)
+                : ofUser.admitIfFreeAsync(clientId(), arguments(), events);
+        return admission;
+    }
+
+    private synchronized Arguments arguments() {
+        return Devices.arguments(Objects.requireNonNull(recorded).tenant(), request.address(), connectedAt);
+    }
+
+    private synchronized void requireWanted() {
+        if (released != null) {
+            throw new CancellationException("the connection was released");
+        } else if (closed.get()) {
+            throw TwinlogException.of(ErrorCode.UNAVAILABLE, "the user changed during the admission");
+        }
+    }
+
+    private void keep(Registration held) {
+        synchronized (this) {
+            registration = held;
+            admission = null;
+            if (released != null) {
+                held.release();
+                return;
+            }
+            attachment.join().kicks().follow(this);
+        }
+        attachment.join().kicks().check(this);
+    }
+
+    /** Whether a clean start has ended the session that this broker has stored for the ID. If so, discard it before {@link #recordSession}. */
+    public boolean hasStaleSession() {
+        return sessions.isStale(broker.name());
+    }
+
+    /** Records on disk what its request does to the ID's stored sessions. Most requests change nothing, and cost nothing. */
+    public CompletableFuture<?> recordSession() {
+        Sessions.Holders next = sessions.after(request, broker.name());
+        return next.equals(sessions)
+                ? CompletableFuture.completedFuture(true)
+                : attachment.thenCompose(open -> open.sessions().write(registration(), next));
+    }
+
+    /** Waits for as long as it takes to put its row back. */
+    CompletableFuture<?> resume(Resumption earlier) {
+        Rights rights = login.rights();
+        Attachment open = attachment.join();
+        if (!rights.roles().containsAll(earlier.roles()) || !Objects.equals(rights.tenant(), earlier.tenant())) {
+            throw new Denied(Reason.BAD_USER, "the user has lost a role, or has another tenant");
+        } else if (open.kicks().ends(earlier.standing())) {
+            throw new Denied(Reason.KICKED, "the connection was kicked");
+        }
+        CompletableFuture<Boolean> back = new CompletableFuture<>();
+        synchronized (this) {
+            restored = back;
+        }
+        return takePlaces(open, true)
+                .thenCompose(counted -> open.registry().resumeAsync(earlier.standing(), arguments(), events))
+                .thenAccept(this::keep)
+                .thenCompose(kept -> back);
+    }
+
+    Standing standing() {
+        return registration().standing();
+    }
+
+    void close(Why why) {
+        if (!closed.getAndSet(true)) {
+            var unused = handedOver.thenRun(() -> listener.onClose(why));
+        }
+    }
+
+    /**
+     * Call it when the connection has closed, at any step. It may be called again.
+     *
+     * @return completes once Twinlog has forgotten the connection
+     */
+    public CompletableFuture<?> release() {
+        CompletableFuture<Admission> unanswered;
+        CompletableFuture<?> gone;
+        synchronized (this) {
+            if (released != null) {
+                return released;
+            }
+            broker.logins().end(login);
+            unanswered = admission;
+            gone = CompletableFuture.completedFuture(true);
+            if (registration != null) {
+                attachment.join().kicks().forget(this);
+                registration.release();
+                gone = registration.gone().toCompletableFuture();
+            }
+            released = gone;
+            // A connection that finds the ID's row takes its place over, so the place must outlast the row.
+            for (ConnectionCounts.Place place : places.values()) {
+                var unused = gone.thenRun(place::giveBack);
+            }
+        }
+        if (unanswered != null) {
+            unanswered.cancel(false);
+        }
+        return gone;
+    }
+
+    /** Removes the record of its kick, if there is one. Call it only once the client is surely cut off, and will not be resumed. */
+    public void confirmClosed() {
+        synchronized (this) {
+            if (registration == null) {
+                return;
+            }
+        }
+        attachment.join().kicks().confirm(standing());
+    }
+
+    private final class Events implements Login.Listener, Listener {
+        @Override
+        public void onRevoked() {
+            close(Why.USER);
+        }
+
+        @Override
+        public void onChanged() {
+            Rights before;
+            synchronized (Connection.this) {
+                before = recorded;
+            }
+            if (before != null
+                    && !Objects.equals(before.tenant(), login.rights().tenant())) {
+                close(Why.USER);
+                return;
+            } else if (before != null) {
+                var unused = count(attachment.join(), true);
+            }
+            var unused = handedOver.thenRun(listener::onChanged);
+        }
+
+        @Override
+        public void onLost(Loss why) {
+            resuming()
+                    .ifPresent(back -> back.completeExceptionally(
+                            why == Loss.DISPLACED
+                                    ? new Denied(Reason.ID_IN_USE, "a later connection has the client ID")
+                                    : TwinlogException.of(ErrorCode.UNAVAILABLE, "the broker's registry has closed")));
+            close(why == Loss.DISPLACED ? Why.DISPLACED : Why.CLOSED);
+        }
+
+        @Override
+        public void onRestored() {
+            resuming().ifPresent(back -> back.complete(true));
+        }
+
+        private Optional<CompletableFuture<Boolean>> resuming() {
+            synchronized (Connection.this) {
+                return Optional.ofNullable(restored);
+            }
+        }
+
+        @Override
+        public CompletionStage<Boolean> isStillOpen() {
+            return listener.isStillOpen();
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package io.twinlog.broker;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.protocol.ColumnType.INT64;
+import static io.twinlog.protocol.ColumnType.STRING;
+
+import io.twinlog.broker.policy.Subject;
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Result;
+import io.twinlog.client.RowStep;
+import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.Limits;
+import io.twinlog.registry.Owner;
+import io.twinlog.registry.Registry;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The devices that are connected to any broker, for an operator. Its calls block.
+ *
+ * @param tables what the tables' names start with
+ */
+public record Devices(Twinlog db, String tables) {
+    /** A registry whose rows describe {@link Device}s. Its admissions take {@link #arguments}. */
+    Registry.Builder registry(String broker) {
+        return Registry.of(db, broker)
+                .name(tables)
+                .byUser()
+                .column("tenant", STRING, claim -> claim.arg(0))
+                .column("address", STRING, claim -> claim.arg(1))
+                .column("connectedAt", INT64, claim -> claim.arg(2));
+    }
+
+    static Arguments arguments(@Nullable String tenant, @Nullable String address, long connectedAt) {
+        return new Arguments()
+                .add(Rows.valueOf(tenant))
+                .add(Rows.valueOf(address))
+                .add(connectedAt);
+    }
+
+    /** Whether it is surely fit to be a key, so that it cannot fail a transaction which it shares with others. */
+    static boolean canBeAnId(String clientId) {
+        return clientId.length() < Limits.KEY_BYTES / 4
+                && StandardCharsets.UTF_8.newEncoder().canEncode(clientId);
+    }
+
+    private String clients() {
+        return tables + "_clients";
+    }
+
+    /** In no order. A device that is connected throughout is given once. */
+    public Stream<Device> list() {
+        return db.reads().list(Scan.of(clients())).map(Device::of);
+    }
+
+    /** How many connections count towards the subject's limit. None do if it has no limit. */
+    public long countedFor(Subject subject) {
+        return db.reads()
+                .list(Scan.of(ConnectionCounts.definition(tables).name()).prefix(with("subject", subject.key())))
+                .mapToLong(row -> row.getLong("connections"))
+                .sum();
+    }
+
+    /**
+     * Ends every connection that was admitted with this ID before the call, even one whose row is missing for now, as after a
+     * reset. It returns once that is on disk.
+     *
+     * @return the device that was listed with the ID
+     */
+    public Optional<Device> kick(String clientId) {
+        Steps look = new Steps();
+        RowStep owner = look.get(clients(), with("id", clientId));
+        Result found = db.run(look);
+        Optional<Device> device = found.row(owner).map(Device::of);
+        var unused = db.run(Kicks.recording(
+                tables,
+                clientId,
+                found.version(),
+                device.map(Device::connection).orElse(null)));
+        return device;
+    }
+
+    /** Whether the device's connection still has its row. */
+    public boolean isListed(Device device) {
+        return db.reads()
+                .get(clients(), with("id", device.clientId()))
+                .filter(row -> Owner.of(row).connection().equals(device.connection()))
+                .isPresent();
+    }
+}

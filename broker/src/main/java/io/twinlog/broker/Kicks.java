@@ -1,0 +1,153 @@
+package io.twinlog.broker;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.client.Terms.compare;
+import static io.twinlog.client.Terms.equal;
+import static io.twinlog.client.Terms.value;
+import static io.twinlog.protocol.ColumnType.BYTES;
+import static io.twinlog.protocol.ColumnType.STRING;
+import static io.twinlog.protocol.program.Condition.Relation.LE;
+
+import io.twinlog.client.Columns;
+import io.twinlog.client.Row;
+import io.twinlog.client.RowStep;
+import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
+import io.twinlog.client.WatchEvent;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
+import io.twinlog.registry.Standing;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Closes a broker's connections that were kicked. Safe on any thread.
+ *
+ * <p>A kick is a disk row with a client ID and a version, and ends the connections that were admitted with that ID by then. That
+ * stays true for ever, so it does not matter how often or in what order a broker hears of it.
+ */
+final class Kicks {
+    /** For a kick that no broker confirms. */
+    private static final Duration KEPT = Duration.ofDays(30);
+
+    private final Twinlog db;
+    private final String table;
+    private final Map<String, Version> kicked = new ConcurrentHashMap<>();
+    private final Map<String, List<Connection>> connections = new ConcurrentHashMap<>();
+
+    Kicks(Twinlog db, String tables) {
+        this.db = db;
+        this.table = definition(tables).name();
+    }
+
+    static TableDefinition definition(String tables) {
+        return diskTable(tables + "_kicks")
+                .key("client", STRING)
+                .column("admittedBy", BYTES)
+                .column("connection", STRING)
+                .build();
+    }
+
+    /** @param connection the one whose end removes the record, or null if none is known */
+    static Steps recording(String tables, String clientId, Version admittedBy, @Nullable String connection) {
+        String table = definition(tables).name();
+        Value version = Value.of(admittedBy.toBytes());
+        Steps steps = new Steps();
+        RowStep earlier = steps.get(table, with("client", clientId)).quiet();
+        steps.when(
+                compare(earlier.column("admittedBy"), LE, value(version)),
+                () -> steps.put(
+                                table,
+                                with("client", clientId)
+                                        .and("admittedBy", version)
+                                        .and("connection", Rows.valueOf(connection)))
+                        .ttl(KEPT)
+                        .quiet());
+        return steps;
+    }
+
+    TableWatch watch() {
+        return new TableWatch(db, table, List.of(), this::onChange, () -> listUntilDone(0));
+    }
+
+    private void onChange(WatchEvent.Change change) {
+        if (change.newRow() != null) {
+            note(change.row());
+        } else {
+            kicked.remove(change.row().getString("client"), versionIn(change.row()));
+        }
+    }
+
+    /** Acts on every kick that is recorded. */
+    CompletableFuture<?> list() {
+        return Rows.list(db, Scan.of(table), this::note);
+    }
+
+    private void listUntilDone(int failures) {
+        var unused = list().whenComplete((done, error) -> {
+            if (error != null && !db.isClosed() && !Rows.is(error, ErrorCode.NO_SUCH_TABLE)) {
+                db.threads().backOff(failures, () -> listUntilDone(failures + 1));
+            }
+        });
+    }
+
+    private void note(Row kick) {
+        String clientId = kick.getString("client");
+        kicked.merge(clientId, versionIn(kick), BinaryOperator.maxBy(Version::compareTo));
+        connections.getOrDefault(clientId, List.of()).forEach(this::check);
+    }
+
+    /** A row that somebody else has written may have none. */
+    private static Version versionIn(Row kick) {
+        boolean isWhole = !kick.isNull("admittedBy") && kick.getBytes("admittedBy").length == Version.BYTES;
+        return isWhole ? Version.fromBytes(kick.getBytes("admittedBy")) : Version.ZERO;
+    }
+
+    boolean ends(Standing standing) {
+        return standing.admittedAt().compareTo(kicked.getOrDefault(standing.clientId(), Version.ZERO)) <= 0;
+    }
+
+    /** {@link #check} it next, since its kick may have come first. */
+    void follow(Connection admitted) {
+        connections.merge(
+                admitted.clientId(),
+                List.of(admitted),
+                (older, one) -> Stream.concat(older.stream(), one.stream()).toList());
+    }
+
+    void check(Connection admitted) {
+        if (kicked.containsKey(admitted.clientId()) && ends(admitted.standing())) {
+            admitted.close(ConnectionListener.Why.KICKED);
+        }
+    }
+
+    void forget(Connection released) {
+        connections.computeIfPresent(
+                released.clientId(),
+                (id, all) -> all.size() == 1
+                        ? null
+                        : all.stream().filter(other -> !other.equals(released)).toList());
+    }
+
+    /** If this fails, the record stays until its time is up. */
+    void confirm(Standing closed) {
+        if (ends(closed)) {
+            Steps steps = new Steps();
+            Columns key = with("client", closed.clientId());
+            steps.when(
+                    equal(steps.get(table, key).quiet().column("connection"), value(closed.connection())),
+                    () -> steps.delete(table, key).quiet());
+            var unused = db.runAsync(steps);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.twinlog.broker;
+
+import io.twinlog.broker.passwords.PasswordHash;
+import io.twinlog.broker.policy.Policy;
+import io.twinlog.broker.policy.Rights;
+import io.twinlog.broker.policy.Subject;
+import io.twinlog.broker.policy.TopicPattern;
+import io.twinlog.registry.Claimant;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One connection's user and password, from {@link Logins#open} to {@link Logins#end}. Only their thread changes it. */
+public final class Login {
+    public enum Verdict {
+        ACCEPTED,
+        /** The user has no row, and is left to the broker's own checks. */
+        UNKNOWN_USER,
+        BAD_USER,
+        BAD_ID
+    }
+
+    /** What a login needs of its user's row. Once a row has accepted its password, it needs that from then on. */
+    enum Kind {
+        PASSWORD,
+        /** The hash that has accepted the password before, whose {@link #fingerprint} a resumed connection has in its place. */
+        SAME_HASH,
+        ENABLED,
+        PASSWORD_OR_NO_ROW,
+        NOTHING
+    }
+
+    /** Hears, on the thread of the logins, what becomes of a login after its verdict. It must not block. */
+    @FunctionalInterface
+    public interface Listener {
+        /** Close the connection. It comes at most once. */
+        void onRevoked();
+
+        /** Its rights, its limits or the hash that accepts it may be new. */
+        default void onChanged() {}
+    }
+
+    final Kind kind;
+    final String user;
+    /** It is kept for a row that gets another hash of the same password. */
+    final byte[] password;
+
+    final @Nullable String clientId;
+
+    /** Completes once Twinlog has answered, which is before the password is checked. */
+    final CompletableFuture<User> firstRead = new CompletableFuture<>();
+
+    final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+
+    /** Null once the login has ended. */
+    @Nullable
+    Listener listener;
+    /** The hash in the user's row that the password matches. Null while that is being found. */
+    @Nullable
+    PasswordHash match;
+
+    /** Set while the broker's own checks alone stand for it. */
+    volatile boolean isExternal;
+    /** Null before a row has accepted it, and once it is revoked. */
+    volatile @Nullable Grant grant;
+
+    volatile Rights rights = Rights.NONE;
+
+    /**
+     * What it was last accepted with.
+     *
+     * @param limits the most connections of its user and its tenant, where they have a limit
+     */
+    record Grant(User row, @Nullable PasswordHash hash, List<Policy> policies, Map<Subject, Long> limits) {}
+
+    Login(Kind kind, String user, byte[] password, @Nullable String clientId, Listener listener) {
+        this.kind = kind;
+        this.user = user;
+        this.password = password;
+        this.clientId = clientId;
+        this.listener = listener;
+    }
+
+    boolean hasPassword() {
+        return kind != Kind.SAME_HASH && kind != Kind.ENABLED;
+    }
+
+    /** Fails if Twinlog does not answer, or the password cannot be checked now. */
+    public CompletableFuture<Verdict> verdict() {
+        return verdict;
+    }
+
+    /** Completes once Twinlog has answered, with whether the check of the password may take long. */
+    public CompletableFuture<Boolean> isSlowToCheck() {
+        return firstRead.thenApply(row -> row.passwords().stream().anyMatch(PasswordHash::isSlow));
+    }
+
+    /** Whether no row has accepted it, and the broker's own checks stand for it. */
+    public boolean isExternal() {
+        return isExternal;
+    }
+
+    /** Those that it has, or had at its end. Empty if it was refused or revoked. */
+    public Optional<Set<String>> roles() {
+        return Optional.ofNullable(grant).map(last -> last.row.roles());
+    }
+
+    /** Those that it has, or that its user had at its end. */
+    public Rights rights() {
+        return rights;
+    }
+
+    /** Those that it would have with this client ID. */
+    public Rights rightsAs(@Nullable String client) {
+        Grant last = grant;
+        return last == null ? Rights.NONE : rightsBy(last.row, last.policies, client);
+    }
+
+    Rights rightsBy(User row, List<Policy> policies, @Nullable String client) {
+        return Rights.of(new TopicPattern.Names(user, client, row.tenant()), row.roles(), policies);
+    }
+
+    public Claimant claimant() {
+        Grant last = grant;
+        return new Claimant(user, last != null && clientId != null && last.row.isEntitledTo(clientId));
+    }
+
+    /** Stands for a hash, and does not give it away. */
+    static String fingerprint(PasswordHash hash) {
+        return PasswordHash.fingerprint(hash.text().getBytes(StandardCharsets.UTF_8));
+    }
+}

@@ -1,0 +1,191 @@
+package io.twinlog.broker;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.protocol.ColumnType.INT64;
+import static io.twinlog.protocol.ColumnType.STRING;
+
+import io.twinlog.broker.policy.Policy;
+import io.twinlog.broker.policy.Subject;
+import io.twinlog.broker.policy.TopicPattern;
+import io.twinlog.client.Columns;
+import io.twinlog.client.Result;
+import io.twinlog.client.Row;
+import io.twinlog.client.RowStep;
+import io.twinlog.client.Steps;
+import io.twinlog.client.TableBuilder;
+import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Value;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The disk table of permissions and limits. A subject has one row, so a user's own policy costs its admission one get. */
+public final class Policies {
+    /** A column that holds a list of topics. */
+    public enum TopicList {
+        PUBLISH("publish"),
+        SUBSCRIBE("subscribe"),
+        DENY_PUBLISH("denyPublish"),
+        DENY_SUBSCRIBE("denySubscribe");
+
+        private final String column;
+
+        TopicList(String column) {
+            this.column = column;
+        }
+
+        public String column() {
+            return column;
+        }
+
+        public boolean allows() {
+            return this == PUBLISH || this == SUBSCRIBE;
+        }
+
+        /** The topics as they are written, whether or not they can be read. */
+        public List<String> in(Row row) {
+            return Rows.items(Rows.text(row, column));
+        }
+    }
+
+    public static final String MAX_CONNECTIONS = "maxConnections";
+
+    /** Each publish is checked against each of them. */
+    private static final int MOST_TOPICS = 1000;
+
+    private final String table;
+    private final Consumer<String> warnings;
+
+    /** @param tables what the tables' names start with */
+    public Policies(String tables, Consumer<String> warnings) {
+        this.table = tables + "_policies";
+        this.warnings = warnings;
+    }
+
+    public String table() {
+        return table;
+    }
+
+    TableDefinition definition() {
+        TableBuilder builder = diskTable(table).key("subject", STRING);
+        for (TopicList list : TopicList.values()) {
+            builder = builder.column(list.column, STRING);
+        }
+        return builder.column(MAX_CONNECTIONS, INT64).build();
+    }
+
+    /** The first topic that is allowed to anybody confines all users, so that none gains by losing a role or a row. */
+    public void add(Twinlog db, Subject subject, Set<TopicList> lists, List<TopicPattern> topics) {
+        var unused = db.transact(tx -> {
+            Optional<Row> row = tx.getForUpdate(table, key(subject));
+            if (lists.stream().anyMatch(TopicList::allows)
+                    && !read(tx.get(table, key(Subject.ALL))).confines()) {
+                tx.upsert(
+                        table,
+                        key(Subject.ALL).and(TopicList.PUBLISH.column, "").and(TopicList.SUBSCRIBE.column, ""));
+            }
+            for (TopicList list : lists) {
+                Set<String> all = new LinkedHashSet<>(row.map(list::in).orElse(List.of()));
+                topics.forEach(topic -> all.add(topic.toString()));
+                if (all.size() > MOST_TOPICS) {
+                    throw TwinlogException.of(
+                            ErrorCode.TOO_LARGE,
+                            "a subject may have " + MOST_TOPICS + " topics in " + list.column + ", not " + all.size());
+                }
+                tx.upsert(table, key(subject).and(list.column, String.join(",", all)));
+            }
+            return true;
+        });
+    }
+
+    /** Changes nothing unless each topic is in one of the lists. */
+    public void remove(Twinlog db, Subject subject, Set<TopicList> lists, List<String> topics) {
+        var unused = db.transact(tx -> {
+            Optional<Row> row = tx.getForUpdate(table, key(subject));
+            Set<String> missing = new LinkedHashSet<>(topics);
+            for (TopicList list : lists) {
+                List<String> kept = new ArrayList<>(row.map(list::in).orElse(List.of()));
+                kept.forEach(missing::remove);
+                if (kept.removeAll(topics)) {
+                    tx.update(table, key(subject).and(list.column, String.join(",", kept)));
+                }
+            }
+            if (!missing.isEmpty()) {
+                throw TwinlogException.of(
+                        ErrorCode.CONDITION_FAILED,
+                        Failure.quote(subject.key()) + " has no such rule for "
+                                + Failure.quote(missing.iterator().next()));
+            }
+            return true;
+        });
+    }
+
+    /** @param most null for no limit */
+    public void limit(Twinlog db, Subject subject, @Nullable Long most) {
+        Steps steps = new Steps();
+        (most == null
+                        ? steps.update(table, key(subject).and(MAX_CONNECTIONS, Value.NULL))
+                        : steps.upsert(table, key(subject).and(MAX_CONNECTIONS, most.longValue())))
+                .quiet();
+        var unused = db.run(steps);
+    }
+
+    /** One policy for each subject. */
+    public CompletableFuture<List<Policy>> find(Twinlog db, List<Subject> subjects) {
+        return Rows.find(
+                db,
+                subjects.stream().map(Subject::key).toList(),
+                (steps, key) -> get(steps, new Subject(key)),
+                Policy.NONE);
+    }
+
+    Function<Result, Policy> get(Steps steps, Subject subject) {
+        RowStep get = steps.get(table, key(subject));
+        return result -> read(result.row(get));
+    }
+
+    private static Columns key(Subject subject) {
+        return with("subject", subject.key());
+    }
+
+    private Policy read(Optional<Row> found) {
+        return found.map(row -> new Policy(
+                        rules(row, TopicList.PUBLISH, TopicList.DENY_PUBLISH),
+                        rules(row, TopicList.SUBSCRIBE, TopicList.DENY_SUBSCRIBE),
+                        row.isNull(MAX_CONNECTIONS) ? null : row.getLong(MAX_CONNECTIONS)))
+                .orElse(Policy.NONE);
+    }
+
+    private Policy.Rules rules(Row row, TopicList allow, TopicList deny) {
+        List<TopicPattern> denied = patterns(row, deny);
+        if (denied.size() < deny.in(row).size()) {
+            return Policy.Rules.NOTHING;
+        }
+        return new Policy.Rules(row.isNull(allow.column) ? null : patterns(row, allow), denied);
+    }
+
+    private List<TopicPattern> patterns(Row row, TopicList list) {
+        List<TopicPattern> patterns = new ArrayList<>();
+        for (String text : list.in(row)) {
+            try {
+                patterns.add(TopicPattern.parse(text));
+            } catch (IllegalArgumentException flaw) {
+                warnings.accept("An entry in the " + list.column + " of " + Failure.quote(row.getString("subject"))
+                        + " in " + table + (list.allows() ? " allows nothing: " : " denies everything: ")
+                        + flaw.getMessage());
+            }
+        }
+        return patterns;
+    }
+}

@@ -1,0 +1,105 @@
+package io.twinlog.broker;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.protocol.ColumnType.STRING;
+
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Result;
+import io.twinlog.client.Row;
+import io.twinlog.client.Steps;
+import io.twinlog.protocol.StepResult;
+import io.twinlog.protocol.TableDefinition;
+import io.twinlog.registry.Claim;
+import io.twinlog.registry.Operation;
+import io.twinlog.registry.Registration;
+import io.twinlog.registry.Registry;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/**
+ * The disk table that says which brokers have stored a session for a client ID, and which of those a clean start has ended. A row
+ * is read in the ID's admission, and written only by the connection that has the ID, so no two writers meet.
+ */
+final class Sessions {
+    /** The brokers whose stored sessions still count, and those that must discard theirs. */
+    record Holders(Set<String> current, Set<String> stale) {
+        static final Holders NONE = new Holders(Set.of(), Set.of());
+
+        boolean isStale(String broker) {
+            return stale.contains(item(broker));
+        }
+
+        /** A name may have commas and spaces. */
+        private static String item(String broker) {
+            return URLEncoder.encode(broker, StandardCharsets.UTF_8);
+        }
+
+        /** Once this broker has discarded its stale session, and has let the client in. */
+        Holders after(Request request, String broker) {
+            if (equals(NONE) && !request.keepsSession()) {
+                return this;
+            }
+            Set<String> counting = new HashSet<>(current);
+            Set<String> ended = new HashSet<>(stale);
+            if (request.cleanStart()) {
+                ended.addAll(counting);
+                counting.clear();
+            }
+            ended.remove(item(broker));
+            if (request.keepsSession()) {
+                counting.add(item(broker));
+            }
+            return new Holders(counting, ended);
+        }
+    }
+
+    private final Operation put;
+    private final Operation delete;
+
+    Sessions(Registry registry, String tables) {
+        String table = definition(tables).name();
+        put = registry.prepare((steps, claim) -> steps.put(
+                        table,
+                        with("client", claim.clientId())
+                                .and("current", claim.arg(0))
+                                .and("stale", claim.arg(1)))
+                .quiet());
+        delete = registry.prepare((steps, claim) ->
+                steps.delete(table, with("client", claim.clientId())).quiet());
+    }
+
+    static TableDefinition definition(String tables) {
+        return diskTable(tables + "_sessions")
+                .key("client", STRING)
+                .column("current", STRING)
+                .column("stale", STRING)
+                .build();
+    }
+
+    /** The first step of each admission. */
+    static BiConsumer<Steps, Claim> reading(String tables) {
+        return (steps, claim) -> steps.get(definition(tables).name(), with("client", claim.clientId()));
+    }
+
+    static Holders holdersIn(Result admission) {
+        return admission.steps().get(0) instanceof StepResult.OneRow found && found.row() != null
+                ? holdersIn(admission.toRow(found.tableId(), found.row()))
+                : Holders.NONE;
+    }
+
+    static Holders holdersIn(Row row) {
+        return new Holders(
+                Set.copyOf(Rows.items(Rows.text(row, "current"))), Set.copyOf(Rows.items(Rows.text(row, "stale"))));
+    }
+
+    CompletableFuture<Result> write(Registration owner, Holders holders) {
+        return holders.equals(Holders.NONE)
+                ? owner.runAsync(delete, Arguments.none())
+                : owner.runAsync(put, Arguments.of(String.join(",", holders.current), String.join(",", holders.stale)));
+    }
+}

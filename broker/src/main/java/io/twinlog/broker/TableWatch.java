@@ -1,0 +1,51 @@
+package io.twinlog.broker;
+
+import io.twinlog.client.Twinlog;
+import io.twinlog.client.WatchEvent;
+import io.twinlog.protocol.Value;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Watches a table until its client is closed, and begins again whenever the watch ends.
+ *
+ * @param onMissedChanges also runs after each start
+ */
+record TableWatch(
+        Twinlog db, String table, List<Value> prefix, Consumer<WatchEvent.Change> onChange, Runnable onMissedChanges) {
+    /** Completes after the first try. */
+    CompletableFuture<Boolean> start() {
+        return watch(0);
+    }
+
+    private CompletableFuture<Boolean> watch(int failures) {
+        return db.watchAsync(table, prefix, null, this::onEvent).handle((watch, error) -> {
+            if (error != null) {
+                watchLater(failures + 1);
+            } else {
+                onMissedChanges.run();
+            }
+            return error == null;
+        });
+    }
+
+    private void onEvent(WatchEvent event) {
+        if (event instanceof WatchEvent.Changes batch) {
+            batch.changes().forEach(onChange);
+        } else {
+            onMissedChanges.run();
+        }
+        if (event instanceof WatchEvent.Ended) {
+            watchLater(0);
+        }
+    }
+
+    private void watchLater(int failures) {
+        db.threads().backOff(failures, () -> {
+            if (!db.isClosed()) {
+                var unused = watch(failures);
+            }
+        });
+    }
+}

@@ -1,0 +1,95 @@
+package io.twinlog.broker.policy;
+
+import io.twinlog.protocol.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link TopicFilter} in which {@code %u}, {@code %c} and {@code %t} stand for the user, client ID and tenant, and {@code %%} for a percent sign. */
+public record TopicPattern(TopicFilter template, boolean hasNames) {
+    /** What the placeholders stand for. */
+    public record Names(
+            String user,
+            @Nullable String clientId,
+            @Nullable String tenant) {}
+
+    static final TopicPattern EVERYTHING = new TopicPattern(TopicFilter.of(TopicFilter.REST), false);
+
+    private static final Pattern PLACEHOLDER = Pattern.compile("%[uct%]");
+    private static final Pattern SPECIAL = Pattern.compile("[/+#]");
+
+    /** @throws IllegalArgumentException with what is wrong with it */
+    public static TopicPattern parse(String text) {
+        TopicFilter template = TopicFilter.of(text);
+        List<String> levels = template.levels();
+        require(!text.isEmpty() && text.equals(text.strip()), text, "is empty, or begins or ends with a space");
+        require(!text.contains(","), text, "has a comma. Write + for that level");
+        require(!PLACEHOLDER.matcher(text).replaceAll("").contains("%"), text, "has a % that is not %u, %c, %t or %%");
+        require(
+                levels.stream()
+                        .noneMatch(level ->
+                                level.length() > 1 && SPECIAL.matcher(level).find()),
+                text,
+                "has a + or # that is not a whole level");
+        require(!levels.subList(0, levels.size() - 1).contains(TopicFilter.REST), text, "goes on after a #");
+        require(!text.startsWith(Rights.SHARED), text, "names a shared subscription. Give only its topics");
+        return new TopicPattern(template, text.contains("%"));
+    }
+
+    private static void require(boolean holds, String text, String flaw) {
+        if (!holds) {
+            throw new IllegalArgumentException("the topic " + Failure.quote(text) + " " + flaw);
+        }
+    }
+
+    /**
+     * Empty if it needs a name that the connection lacks. A client chooses its ID, so a name that would act as a wildcard, add
+     * levels or reach the topics that begin with {@code $} allows nothing, and denies all that it might stand for.
+     */
+    Optional<TopicFilter> filterFor(Names names, boolean denies) {
+        if (!hasNames) {
+            return Optional.of(template);
+        }
+        List<String> levels = new ArrayList<>();
+        for (String level : template.levels()) {
+            String filled = level.contains("%") ? fill(level, names) : level;
+            if (filled == null) {
+                return Optional.empty();
+            }
+            boolean reachesSystemTopics = levels.isEmpty() && filled.startsWith("$") && !level.startsWith("$");
+            if (reachesSystemTopics
+                    || (level.contains("%") && SPECIAL.matcher(filled).find())) {
+                levels.add(TopicFilter.REST);
+                return denies ? Optional.of(new TopicFilter(List.copyOf(levels))) : Optional.empty();
+            }
+            levels.add(filled);
+        }
+        return Optional.of(new TopicFilter(List.copyOf(levels)));
+    }
+
+    private static @Nullable String fill(String level, Names names) {
+        StringBuilder filled = new StringBuilder();
+        Matcher placeholders = PLACEHOLDER.matcher(level);
+        while (placeholders.find()) {
+            String name = switch (placeholders.group()) {
+                case "%u" -> names.user;
+                case "%c" -> names.clientId;
+                case "%t" -> names.tenant;
+                default -> "%";
+            };
+            if (name == null) {
+                return null;
+            }
+            placeholders.appendReplacement(filled, Matcher.quoteReplacement(name));
+        }
+        return placeholders.appendTail(filled).toString();
+    }
+
+    @Override
+    public String toString() {
+        return template.toString();
+    }
+}

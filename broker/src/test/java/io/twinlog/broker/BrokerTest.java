@@ -1,0 +1,390 @@
+package io.twinlog.broker;
+
+import static io.twinlog.client.Columns.with;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.broker.ConnectionListener.Why;
+import io.twinlog.broker.Denied.Reason;
+import io.twinlog.broker.Policies.TopicList;
+import io.twinlog.broker.passwords.PasswordHash;
+import io.twinlog.broker.policy.Rights;
+import io.twinlog.broker.policy.Subject;
+import io.twinlog.broker.policy.TopicPattern;
+import io.twinlog.client.Columns;
+import io.twinlog.client.Twinlog;
+import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.Waiting;
+import io.twinlog.registry.Owner;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Brokers' rules against a real node. Each test has tables of its own. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BrokerTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final byte[] KEY = "key".getBytes(UTF_8);
+    private static final String HASH = PasswordHash.of(KEY, 1).text();
+    private static final Subject ACME = Subject.tenant("acme");
+
+    private static LocalCluster cluster;
+    private static Twinlog db;
+
+    private record Client(Connection connection, CompletableFuture<Why> closed) {}
+
+    private final List<Broker> brokers = new ArrayList<>();
+    private String tables;
+    private Devices devices;
+    private Policies policies;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) {
+        cluster = LocalCluster.up(folder, 1);
+        db = cluster.client().timeout(PATIENCE).connect();
+    }
+
+    @AfterAll
+    static void stop() {
+        db.close();
+        cluster.close();
+    }
+
+    @BeforeEach
+    void makeTables(TestInfo test) {
+        tables = test.getTestMethod().orElseThrow().getName();
+        devices = new Devices(db, tables);
+        policies = new Policies(tables, warning -> {});
+        BrokerTables.create(db, tables).join();
+        for (String user : List.of("ada", "bob")) {
+            db.put(
+                    tables + "_users",
+                    with("name", user)
+                            .and("keyHash", HASH)
+                            .and("enabled", true)
+                            .and("roles", "pumps")
+                            .and("tenant", "acme"));
+        }
+    }
+
+    @AfterEach
+    void closeBrokers() {
+        brokers.forEach(Broker::close);
+    }
+
+    @Test
+    void aDeviceIsListedWhereItLastConnected() {
+        Client first = admit(broker("b1"), "pump", "ada").join();
+        Client second = admit(broker("b2"), "pump", "ada").join();
+
+        assertThat(first.closed.join()).isEqualTo(Why.DISPLACED);
+        assertThat(second.connection.displaced()).map(Owner::broker).contains("b1");
+        Instant time = Instant.ofEpochMilli(second.connection.resumption().connectedAt());
+        Device listed = new Device("pump", "b2", second.connection.id(), "ada", "acme", "10.0.0.7:4000", time);
+        assertThat(devices.list()).containsExactly(listed);
+
+        reset();
+        await(() -> devices.list().toList().equals(List.of(listed)));
+    }
+
+    @Test
+    void aChangeOfPermissionsReachesOpenConnections() {
+        Connection ada = admit(broker("b1"), "pump", "ada").join().connection;
+        Connection bob = admit(broker("b2"), "valve", "bob").join().connection;
+        assertThat(ada.rights().mayPublish("$any/topic")).isTrue();
+
+        allow(Subject.user("ada"), TopicList.PUBLISH, "%t/%u/%c/#");
+        await(() ->
+                !bob.rights().mayPublish("acme/ada/pump/flow") && !ada.rights().mayPublish("acme/ada/valve"));
+        await(() -> ada.rights().mayPublish("acme/ada/pump/flow"));
+
+        allow(Subject.role("pumps"), TopicList.SUBSCRIBE, "orders/#");
+        await(() ->
+                bob.rights().maySubscribe("$share/g/orders/+") && ada.rights().maySubscribe("orders/#"));
+        allow(ACME, TopicList.DENY_SUBSCRIBE, "orders/secret");
+        await(() -> !bob.rights().maySubscribe("orders/+"));
+        assertThat(bob.rights().maySubscribe("orders/open")).isTrue();
+
+        policies.remove(db, Subject.role("pumps"), Set.of(TopicList.SUBSCRIBE), List.of("orders/#"));
+        await(() -> !bob.rights().maySubscribe("orders/open"));
+    }
+
+    @Test
+    void aDenialThatCannotBeReadDeniesEverything() {
+        db.put(policies.table(), with("subject", "all").and("denyPublish", "a/#/b"));
+
+        Rights rights = admit(broker("b1"), "pump", "ada").join().connection.rights();
+
+        assertThat(List.of("c", "$c")).noneMatch(rights::mayPublish);
+    }
+
+    @Test
+    void aLimitHoldsExactlyAmongBrokersThatAdmitAtOnce() {
+        policies.limit(db, ACME, 100L);
+        List<Broker> three = List.of(broker("b1"), broker("b2"), broker("b3"));
+
+        for (int round = 0; round < 3; round++) {
+            List<CompletableFuture<Client>> wave = IntStream.range(0, 900)
+                    .mapToObj(i -> admit(three.get(i % 3), "d" + i, i % 2 == 0 ? "ada" : "bob"))
+                    .toList();
+
+            assertThat(wave.stream().map(BrokerTest::denial).flatMap(Optional::stream))
+                    .hasSize(800)
+                    .containsOnly(Reason.LIMIT);
+            await(() -> devices.countedFor(ACME) == 100);
+            wave.forEach(client -> client.thenAccept(admitted -> admitted.connection.release())
+                    .exceptionally(denied -> null)
+                    .join());
+            await(() -> devices.countedFor(ACME) == 0);
+        }
+    }
+
+    @Test
+    void aDeviceAtItsLimitCanMoveToAnotherBroker() {
+        policies.limit(db, Subject.user("ada"), 1L);
+        Client first = admit(broker("b1"), "pump", "ada").join();
+        Broker other = broker("b2");
+
+        assertThat(denial(admit(other, "valve", "ada"))).contains(Reason.LIMIT);
+        assertThat(denial(admit(other, "pump", "ada"))).isEmpty();
+
+        assertThat(first.closed.join()).isEqualTo(Why.DISPLACED);
+        await(() -> devices.countedFor(Subject.user("ada")) == 1);
+    }
+
+    @Test
+    void aCountSurvivesAResetAndEndsWithItsBroker() {
+        Broker dying = broker("b1", Duration.ofSeconds(2));
+        Broker living = broker("b2");
+        List<Client> older = List.of(
+                admit(dying, "d1", "ada").join(),
+                admit(dying, "d2", "ada").join(),
+                admit(living, "d3", "bob").join());
+
+        policies.limit(db, ACME, 2L);
+        await(() -> devices.countedFor(ACME) == 3);
+        reset();
+        await(() -> devices.countedFor(ACME) == 3);
+        assertThat(older).noneMatch(client -> client.closed.isDone());
+
+        dying.abandon();
+        await(() -> devices.countedFor(ACME) == 1);
+        assertThat(denial(admit(living, "d4", "ada"))).isEmpty();
+        assertThat(denial(admit(living, "d5", "ada"))).contains(Reason.LIMIT);
+    }
+
+    @Test
+    void aKickEndsOneConnectionAndIsKeptUntilThatIsConfirmed() {
+        Broker broker = broker("b1");
+        Client kicked = admit(broker, "pump", "ada").join();
+
+        assertThat(devices.kick("pump")).map(Device::broker).contains("b1");
+
+        assertThat(kicked.closed.join()).isEqualTo(Why.KICKED);
+        assertThat(denial(resume(broker("b1"), kicked))).contains(Reason.KICKED);
+        Client next = admit(broker, "pump", "ada").join();
+        kicked.connection.confirmClosed();
+        await(() -> db.get(tables + "_kicks", with("client", "pump")).isEmpty());
+        assertThat(next.closed).isNotDone();
+    }
+
+    @Test
+    void aKickReachesAConnectionWhoseBrokerIsAwayThroughAReset() {
+        Broker away = broker("b1");
+        Client stolen = admit(away, "pump", "ada").join();
+        away.abandon();
+        reset();
+
+        assertThat(devices.kick("pump")).isEmpty();
+        reset();
+
+        assertThat(denial(resume(broker("b1"), stolen))).contains(Reason.KICKED);
+    }
+
+    @Test
+    void aResumedConnectionKeepsItsIdAndItsRank() {
+        Broker before = broker("b1");
+        Client stays = admit(before, "stays", "ada").join();
+        Client moves = admit(before, "moves", "ada").join();
+        List<Device> listed = devices.list()
+                .filter(device -> device.clientId().equals("stays"))
+                .toList();
+        before.abandon();
+        Broker other = broker("b2");
+        Client moved = admit(other, "moves", "ada").join();
+
+        Broker after = broker("b1");
+        Client resumed = resume(after, stays).join();
+
+        assertThat(denial(resume(after, moves))).contains(Reason.ID_IN_USE);
+        assertThat(moved.closed).isNotDone();
+        assertThat(devices.list()).containsAll(listed).hasSize(2);
+
+        Client again = resume(after, stays).join();
+        assertThat(resumed.closed.join()).isEqualTo(Why.DISPLACED);
+        assertThat(devices.list()).containsAll(listed);
+        assertThat(again.closed).isNotDone();
+
+        admit(other, "stays", "ada").join();
+        assertThat(again.closed.join()).isEqualTo(Why.DISPLACED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"keyHash", "roles", "tenant", "clientIds"})
+    void whatEndsAConnectionAlsoForbidsItsResumption(String column) {
+        Broker broker = broker("b1");
+        Client open = admit(broker, "pump", "ada").join();
+        Resumption ticket = open.connection.resumption();
+
+        db.put(tables + "_users", withOther(column));
+
+        assertThat(open.closed.join()).isEqualTo(Why.USER);
+        assertThat(denial(broker.resume(ticket, why -> {})))
+                .contains(column.equals("clientIds") ? Reason.BAD_ID : Reason.BAD_USER);
+    }
+
+    private static Columns withOther(String column) {
+        Map<String, String> row = new HashMap<>(Map.of("keyHash", HASH, "roles", "pumps", "tenant", "acme"));
+        row.put(column, PasswordHash.of(new byte[1], 1).text());
+        return row.entrySet().stream()
+                .map(entry -> with(entry.getKey(), entry.getValue()))
+                .reduce(with("name", "ada").and("enabled", true), Columns::and);
+    }
+
+    @Test
+    void aCleanStartEndsTheSessionsOfOtherBrokersOnce() {
+        Broker home = broker("home, east");
+        Broker other = broker("other");
+        assertThat(findsAStaleSession(home, false, true)).isFalse();
+        assertThat(findsAStaleSession(other, false, true)).isFalse();
+        assertThat(findsAStaleSession(home, false, true))
+                .as("after a move with no clean start")
+                .isFalse();
+
+        assertThat(findsAStaleSession(other, true, false)).isFalse();
+        reset();
+
+        assertThat(findsAStaleSession(home, false, true)).isTrue();
+        assertThat(findsAStaleSession(home, false, true)).as("its new session").isFalse();
+    }
+
+    @Test
+    void aBrokerMakesItsOwnTablesAgain() {
+        policies.limit(db, ACME, 5L);
+        Broker broker = broker("b1");
+        admit(broker, "pump", "ada").join();
+
+        Stream.of("_counts", "_sessions", "_kicks").forEach(table -> db.tables().drop(tables + table));
+
+        await(() -> admit(broker, "valve", "ada")
+                .handle((client, error) -> error == null)
+                .join());
+        await(() -> devices.countedFor(ACME) == 2);
+    }
+
+    @Test
+    void aTableThatIsGoneHasNoUsersAndIsNoOutage() {
+        assertThat(new Users("dropped", warning -> {}).find(db, List.of("ada")).join())
+                .containsExactly(User.DISABLED);
+    }
+
+    @Test
+    void aNameThatNoRowCanHaveDoesNotHideTheUsersThatAreReadWithIt() {
+        for (String name : List.of("cut\uD83D", "x".repeat(9000))) {
+            assertThat(new Users(tables, warning -> {})
+                            .find(db, List.of("ada", name, "bob"))
+                            .join())
+                    .extracting(User::roles)
+                    .containsExactly(Set.of("pumps"), Set.of(), Set.of("pumps"));
+        }
+    }
+
+    private static boolean findsAStaleSession(Broker broker, boolean cleanStart, boolean keepsSession) {
+        Connection connection = broker.admit(
+                        new Request("pump", "ada", KEY, null, true, cleanStart, keepsSession), why -> {})
+                .join();
+        connection.release().join();
+        return connection.hasStaleSession();
+    }
+
+    private void allow(Subject subject, TopicList list, String topic) {
+        policies.add(db, subject, Set.of(list), List.of(TopicPattern.parse(topic)));
+    }
+
+    private Broker broker(String name) {
+        return broker(name, PATIENCE);
+    }
+
+    private Broker broker(String name, Duration ttl) {
+        Broker broker = Broker.of(
+                        name,
+                        cluster.seatAddresses(),
+                        seats -> Twinlog.options(seats).timeout(PATIENCE))
+                .tables(tables)
+                .ttl(ttl)
+                .open();
+        brokers.add(broker);
+        broker.ready().join();
+        return broker;
+    }
+
+    private static CompletableFuture<Client> admit(Broker broker, String clientId, String user) {
+        return client(listener -> broker.admit(new Request(clientId, user, KEY, "10.0.0.7:4000"), listener));
+    }
+
+    private static CompletableFuture<Client> resume(Broker broker, Client earlier) {
+        return client(listener -> broker.resume(earlier.connection.resumption(), listener));
+    }
+
+    private static CompletableFuture<Client> client(
+            Function<ConnectionListener, CompletableFuture<Connection>> opening) {
+        CompletableFuture<Why> closed = new CompletableFuture<>();
+        return opening.apply(closed::complete).thenApply(connection -> {
+            var unused = closed.thenCompose(why -> connection.release());
+            return new Client(connection, closed);
+        });
+    }
+
+    /** Empty if it succeeds. */
+    private static Optional<Reason> denial(CompletableFuture<?> admission) {
+        try {
+            admission.join();
+            return Optional.empty();
+        } catch (CompletionException failure) {
+            assertThat(failure).hasCauseInstanceOf(Denied.class);
+            return Optional.of(((Denied) failure.getCause()).reason());
+        }
+    }
+
+    private static void reset() {
+        cluster.kill("n1");
+        cluster.start("n1");
+        cluster.awaitReady("n1");
+    }
+
+    private static void await(BooleanSupplier condition) {
+        assertThat(Waiting.until(condition, PATIENCE)).isTrue();
+    }
+}
