@@ -58,6 +58,7 @@ enum Measurement {
     HOT_ROW("rewritesPerSecond", Storms.OPTIONS, Storms::hotRow),
     BURST("commitsPerCall", Storms.OPTIONS, Storms::burst),
     GREEDY("p99Ms", "--seconds 15", Pressures::greedyClient),
+    TENANTS("worstP99Ms", Storms.OPTIONS + " --tls", Tenants::measure),
     CAPACITY("tableMebibytes", "--seconds 10 --devices 10000", Capacity::fill),
     WATCH_PAUSE("watchGaps", "", Watchers::pauseWatch),
     WATCH_KILL("worstLagMs", "--rate 100000", WatchFleet::killFollower),
