@@ -111,6 +111,7 @@ public final class ClientCore {
         }
         earliestDeadline = Math.min(earliestDeadline, call.deadline);
         wake();
+        ticker.ringBy(call.deadline + Timing.TICK_BUSY);
         if (call.command instanceof Command.Local) {
             localCalls.submit(call);
         } else {
@@ -205,10 +206,9 @@ public final class ClientCore {
         session.tick(now);
         transactions.tick(now);
         idle = !(busy || session.waiting() || localCalls.waiting() || locator.searching());
-        long period = locator.searchingEagerly(now)
-                ? Timing.TICK_SEARCHING + timing.crowdDelay() / 16
-                : idle ? Timing.TICK_IDLE : Timing.TICK_BUSY;
-        ticker.ringBy(now + period);
+        long period = locator.searchingEagerly(now) ? Timing.TICK_SEARCHING : idle ? Timing.TICK_IDLE : Timing.TICK_BUSY;
+        long stretched = now + period + timing.crowdDelay() / 4;
+        ticker.ringBy(Math.max(now + period, Math.min(stretched, earliestDeadline)));
     }
 
     /** Returns whether the connection needs another look soon. */

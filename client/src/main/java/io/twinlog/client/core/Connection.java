@@ -35,6 +35,12 @@ final class Connection implements Link.Listener {
     /** The latest attach sent here. An answer to an earlier one is out of date. */
     long attachAttempt;
 
+    /** Whether that attach has not been granted. A node of 0.6 then grants it unasked if it becomes the lock manager. */
+    boolean attachStands;
+
+    /** Whether it was sent only for that, and its refusal has yet to come. */
+    boolean expectsRefusal;
+
     long attachSentAt;
     long attachAllowedAt;
     int localCalls;
@@ -64,6 +70,7 @@ final class Connection implements Link.Listener {
     private boolean founded;
     private long lastHeard;
     private long lastPinged;
+    private long lastCalled;
     private boolean pingUnanswered = true;
     private long leastRoundTrip = Timing.NEVER;
 
@@ -110,6 +117,7 @@ final class Connection implements Link.Listener {
     /** Sends a call that must not begin to run once {@code runBy} has come. One that is held until then is not sent. */
     void call(long sequence, long runBy, long epoch, Request.@Nullable FirstSent firstSent, Command command) {
         if (welcomed) {
+            lastCalled = timing.recent();
             link.send(new Request.Call(sequence, stampAndTimeoutMs(runBy), epoch, firstSent, command));
         } else {
             held.add(() -> {
@@ -182,7 +190,7 @@ final class Connection implements Link.Listener {
     /** Even a busy connection pings now and then, because the answer brings the disk log's position. */
     void pingIfDue(long now, boolean waiting) {
         long always = Timing.PING_ALWAYS + 2 * timing.crowdDelay();
-        long quiet = waiting ? Timing.PING_WHEN_WAITING : watches > 0 ? Timing.PING_WHEN_WATCHING : always;
+        long quiet = waiting ? pauseWhileWaiting() : watches > 0 ? Timing.PING_WHEN_WATCHING : always;
         boolean due = now - lastHeard >= quiet + timing.crowdDelay() / 2 || now - lastPinged >= always;
         if (!pingUnanswered && (due || (wantsClock && clock.isKnown()))) {
             wantsClock = false;
@@ -191,6 +199,11 @@ final class Connection implements Link.Listener {
             lastPinged = now;
             send(new Request.Ping());
         }
+    }
+
+    /** It doubles with each pong, so that clients whose calls wait in a queue do not add to the node's load. */
+    private long pauseWhileWaiting() {
+        return Math.max(Timing.PING_WHEN_WAITING, Math.min(lastPinged - lastCalled, Timing.PING_WHEN_WATCHING));
     }
 
     long lastHeard() {

@@ -75,6 +75,7 @@ final class Locator {
             }
             if (standby != null && manager != null) {
                 standby.tick(manager, now);
+                standby.successors().forEach(successor -> attachAhead(successor, now));
             }
             return;
         }
@@ -91,6 +92,21 @@ final class Locator {
         }
     }
 
+    /** In a crowd, a failover then takes one message to each client, and none from it. */
+    private void attachAhead(Node successor, long now) {
+        Connection connection = successor.connection;
+        if (timing.crowdDelay() > 0 && connection != null && !connection.attachStands) {
+            long lastUsed = connection.lastUsed;
+            connection.expectsRefusal = probe(successor, now);
+            connection.lastUsed = lastUsed;
+        }
+    }
+
+    /** Only nodes that keep attaches tell of a crowd. */
+    private boolean willAttachUnasked(Node node) {
+        return timing.crowdDelay() > 0 && node.connection != null && node.connection.attachStands;
+    }
+
     private void beginSearch(long now) {
         searchingSince = now;
         widenAt = now;
@@ -98,6 +114,7 @@ final class Locator {
         Node successor = standby == null ? null : standby.first();
         if (successor != null && successor.connection != manager) {
             nextNode = Math.max(0, nodes.all().indexOf(successor));
+            widenAt += willAttachUnasked(successor) ? timing.jitter(4 * timing.crowdDelay()) : 0;
         } else if (manager != null) {
             // A new lock manager is slow at first, and a crowd's handshakes would only add to that.
             widenAt += timing.jitter(3 * timing.crowdDelay());
@@ -154,7 +171,7 @@ final class Locator {
     }
 
     private void followHint(long now) {
-        if (!hint.isEmpty()) {
+        if (!hint.isEmpty() && !willAttachUnasked(nodes.at(hint))) {
             probe(nodes.at(hint), now);
         }
     }
@@ -169,6 +186,7 @@ final class Locator {
             return false;
         }
         connection.attachAttempt = ++attempts;
+        connection.attachStands = true;
         connection.attachSentAt = now;
         connection.attachAllowedAt = now + Timing.GIVE_UP;
         connection.lastUsed = now;
@@ -191,6 +209,7 @@ final class Locator {
         if (attached.attempt() != connection.attachAttempt) {
             return false;
         }
+        connection.attachStands = connection.expectsRefusal = false;
         connection.attachAllowedAt = connection.attachSentAt + Timing.LEAST_ATTACH_GAP;
         if (attached.registration() < bestRegistration
                 || (attached.registration() == bestRegistration && attached.attempt() <= bestAttempt)) {
@@ -207,6 +226,11 @@ final class Locator {
     void onDetached(Connection connection, Reply.Detached detached, long now) {
         // The gap keeps two nodes that name each other from spinning the client.
         connection.attachAllowedAt = connection.attachSentAt + Timing.LEAST_ATTACH_GAP;
+        if (connection.expectsRefusal) {
+            connection.expectsRefusal = false;
+            return;
+        }
+        connection.attachStands &= !detached.leaderAddress().equals(connection.node.address);
         lastReason = detached.reason();
         if (connection == manager) {
             manager = null;
@@ -234,6 +258,6 @@ final class Locator {
     /** Whether this search has asked a node that is answering, and so will name the next leader. */
     private boolean isAwaitingWord(long now) {
         return nodes.connections().stream()
-                .anyMatch(asked -> asked.attachSentAt >= searchingSince && asked.isWell(now));
+                .anyMatch(asked -> (asked.attachSentAt >= searchingSince || willAttachUnasked(asked.node)) && asked.isWell(now));
     }
 }

@@ -212,7 +212,7 @@ public final class OpenTransactions {
     }
 
     void tick(long now) {
-        if (now - lookedAt >= GRACE_NANOS) {
+        if (now - lookedAt >= GRACE_NANOS && count() > 0) {
             lookedAt = now;
             dueBy(now - GRACE_NANOS).forEach(ticket -> ticket.onOverdue(OVERDUE));
         }

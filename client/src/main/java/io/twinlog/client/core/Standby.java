@@ -34,6 +34,10 @@ final class Standby {
         return successors.isEmpty() ? null : successors.get(0);
     }
 
+    List<Node> successors() {
+        return successors;
+    }
+
     boolean keeps(Node seat) {
         return dialled.contains(seat);
     }

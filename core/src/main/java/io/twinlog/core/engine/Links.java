@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class Links {
 
     private final Map<ClientConnection, Link> links = new LinkedHashMap<>();
-    /** The links that have asked to attach here. Each has its request while that waits for this node's registration. */
+    /** The links that have asked to attach here. Each keeps its request until a lock manager on this node takes it. */
     private final Map<Link, Optional<Request.Attach>> attaching = new LinkedHashMap<>();
 
-    private boolean waitingAttach;
+    private boolean unansweredAttach;
 
     int count() {
         return links.size();
@@ -47,26 +47,30 @@ final class Links {
         return link;
     }
 
-    void noteAttach(Link link, Request.@Nullable Attach waiting) {
-        attaching.put(link, Optional.ofNullable(waiting));
-        waitingAttach |= waiting != null;
+    /** A request is taken only once, since calls that were sent under it may still be on their way. */
+    void noteAttachTaken(Link link) {
+        attaching.put(link, Optional.empty());
     }
 
-    /** Hands over the attaches that waited. The other clients that have asked are told to ask again. */
+    void keepAttach(Link link, Request.Attach attach, boolean answered) {
+        attaching.put(link, Optional.of(attach));
+        unansweredAttach |= !answered;
+    }
+
+    /** Hands over the attaches that were kept. The other clients that have asked are told to ask again. */
     void onRegistered(BiConsumer<Link, Request.Attach> attach, Reply.Detached askAgain) {
-        waitingAttach = false;
+        unansweredAttach = false;
         List.copyOf(attaching.keySet())
                 .forEach(link -> Objects.requireNonNull(attaching.put(link, Optional.empty()))
-                        .ifPresentOrElse(waiting -> attach.accept(link, waiting), () -> link.accept(askAgain)));
+                        .ifPresentOrElse(kept -> attach.accept(link, kept), () -> link.accept(askAgain)));
     }
 
-    boolean hasWaitingAttach() {
-        return waitingAttach;
+    boolean hasUnansweredAttach() {
+        return unansweredAttach;
     }
 
     void detachAll(Reply.Detached detached) {
-        waitingAttach = false;
-        attaching.replaceAll((_, _) -> Optional.empty());
+        unansweredAttach = false;
         attaching.keySet().forEach(link -> link.accept(detached));
     }
 

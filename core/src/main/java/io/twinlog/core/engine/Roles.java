@@ -64,12 +64,12 @@ final class Roles {
 
     void attach(Link link, Request.Attach attach) {
         if (current() instanceof Role.Leading leading) {
-            links.noteAttach(link, null);
+            links.noteAttachTaken(link);
             leading.manager().sessions().attach(link, attach);
         } else if (logs.leadership() != 0) {
-            links.noteAttach(link, attach);
+            links.keepAttach(link, attach, false);
         } else {
-            links.noteAttach(link, null);
+            links.keepAttach(link, attach, true);
             link.accept(detached());
         }
     }
@@ -87,7 +87,7 @@ final class Roles {
     }
 
     private Role follow(Role.Following following) {
-        if (links.hasWaitingAttach() || hasNewLeader()) {
+        if (links.hasUnansweredAttach() || (hasNewLeader() && !logs.leaderAddress().isEmpty())) {
             links.detachAll(detached());
         }
         return following;
