@@ -84,7 +84,9 @@ final class Flood {
                 for (int row = 1; row < kind.rows; row++) {
                     put(steps, row).quiet();
                 }
-                yield (result, key) -> result.row(first).filter(old -> old.getLong("id") == key).isPresent();
+                yield (result, key) -> result.row(first)
+                        .filter(old -> old.getLong("id") == key)
+                        .isPresent();
             }
         };
         program = steps.prepare();
@@ -96,9 +98,18 @@ final class Flood {
 
     static void createTables(Twinlog db) {
         for (TableBuilder builder : List.of(memoryTable(MEMORY), diskTable(DISK))) {
-            TableDefinition table = builder.key("id", ColumnType.INT64).column("filler", ColumnType.BYTES).build();
+            TableDefinition table = builder.key("id", ColumnType.INT64)
+                    .column("filler", ColumnType.BYTES)
+                    .build();
             db.tables().create(table);
-            new TableLoader(db, _ -> {}).fill(table, 0, ROWS, FILLER_BYTES, null, (row, id) -> row.add(id).add(filler()));
+            new TableLoader(db, _ -> {})
+                    .fill(
+                            table,
+                            0,
+                            ROWS,
+                            FILLER_BYTES,
+                            null,
+                            (row, id) -> row.add(id).add(filler()));
         }
     }
 

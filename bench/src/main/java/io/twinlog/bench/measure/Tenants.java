@@ -40,12 +40,15 @@ final class Tenants {
     /** A table with a few counters for each tenant. Every value of a counter must be seen once. */
     private final class Counters {
         final Recorder nanos = new Recorder(2);
-        private final List<BitSet> seen = Stream.generate(BitSet::new).limit((long) TENANTS * COUNTERS).toList();
+        private final List<BitSet> seen =
+                Stream.generate(BitSet::new).limit((long) TENANTS * COUNTERS).toList();
         private final RowStep add;
         private final Prepared program;
 
         Counters(Twinlog root, TableBuilder builder) {
-            TableDefinition table = builder.key("id", ColumnType.INT64).column("count", ColumnType.INT64).build();
+            TableDefinition table = builder.key("id", ColumnType.INT64)
+                    .column("count", ColumnType.INT64)
+                    .build();
             root.tables().create(table);
             Steps steps = new Steps();
             add = steps.add(table.name(), with("id", arg(0)), "count", value(1));
@@ -60,7 +63,12 @@ final class Tenants {
                 if (result == null) {
                     wrong("a modest tenant's call failed: " + error);
                 } else {
-                    see(counter, result.row(add).map(old -> old.getLong("count")).orElse(0L).intValue());
+                    see(
+                            counter,
+                            result.row(add)
+                                    .map(old -> old.getLong("count"))
+                                    .orElse(0L)
+                                    .intValue());
                 }
                 open.decrementAndGet();
             });
@@ -92,11 +100,14 @@ final class Tenants {
     private Tenants(Trial trial, Twinlog root) {
         this.trial = trial;
         root.tables().create(Credential.TABLE);
-        List<String> tokens = Stream.generate(Tokens::generate).limit(TENANTS + 1).toList();
+        List<String> tokens =
+                Stream.generate(Tokens::generate).limit(TENANTS + 1).toList();
         Steps credentials = new Steps();
         for (int tenant = 0; tenant <= TENANTS; tenant++) {
             String hash = Tokens.hash(tokens.get(tenant));
-            credentials.put(Credential.TABLE.name(), with("name", "tenant" + tenant).and("hash", hash).and("rights", "write:*"));
+            credentials.put(
+                    Credential.TABLE.name(),
+                    with("name", "tenant" + tenant).and("hash", hash).and("rights", "write:*"));
         }
         root.run(credentials);
         inMemory = new Counters(root, memoryTable("tenant_memory"));
@@ -104,7 +115,8 @@ final class Tenants {
         Flood.createTables(root);
         Waiting.sleep(MARGIN);
         for (int client = 0; client < TENANTS + FLOODING_CLIENTS; client++) {
-            clients.add(trial.client().token(tokens.get(Math.min(client, TENANTS))).connect());
+            clients.add(
+                    trial.client().token(tokens.get(Math.min(client, TENANTS))).connect());
             clients.getLast().tables().schema();
         }
     }

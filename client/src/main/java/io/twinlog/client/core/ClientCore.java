@@ -206,7 +206,8 @@ public final class ClientCore {
         session.tick(now);
         transactions.tick(now);
         idle = !(busy || session.waiting() || localCalls.waiting() || locator.searching());
-        long period = locator.searchingEagerly(now) ? Timing.TICK_SEARCHING : idle ? Timing.TICK_IDLE : Timing.TICK_BUSY;
+        long period =
+                locator.searchingEagerly(now) ? Timing.TICK_SEARCHING : idle ? Timing.TICK_IDLE : Timing.TICK_BUSY;
         long stretched = now + period + timing.crowdDelay() / 4;
         ticker.ringBy(Math.max(now + period, Math.min(stretched, earliestDeadline)));
     }

@@ -258,6 +258,7 @@ final class Locator {
     /** Whether this search has asked a node that is answering, and so will name the next leader. */
     private boolean isAwaitingWord(long now) {
         return nodes.connections().stream()
-                .anyMatch(asked -> (asked.attachSentAt >= searchingSince || willAttachUnasked(asked.node)) && asked.isWell(now));
+                .anyMatch(asked ->
+                        (asked.attachSentAt >= searchingSince || willAttachUnasked(asked.node)) && asked.isWell(now));
     }
 }

@@ -1,67 +1,131 @@
 package io.twinlog.core.callers;
 
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says whose call runs next: that of the caller for whom the least work has been done. Work is counted and not timed,
- * so a pause of the process changes nothing and the simulator sees the same turns. Idleness earns no credit, so a
+ * Says whose call runs next: the credential for which the least work has been done, and among its callers again the one with the least.
+ * So a credential gains nothing by opening more connections. Work is counted and not timed,
+ * so a pause of the process changes nothing and the simulator sees the same turns. Idleness earns nothing, so a
  * caller that returns goes first, but only once.
  */
 public final class FairQueue<T> {
-    private final PriorityQueue<Share> line = new PriorityQueue<>(
-            Comparator.<Share>comparingLong(share -> share.place).thenComparingLong(share -> share.arrival));
+    /** A credential pays this as each turn begins, since many turns are given out before any has run. */
+    private static final long WORK_PER_TURN = 20;
 
-    /** The place of the last caller served. */
-    private long front;
-
-    private long arrivals;
+    private final Level<Credential> credentials = new Level<>();
+    private final Map<String, Credential> byName = new HashMap<>();
 
     public Share newShare(T caller) {
         return new Share(caller);
     }
 
     public boolean isEmpty() {
-        return line.isEmpty();
+        return credentials.waiting.isEmpty();
     }
 
     /** Takes the next caller out of the line. It joins again if it still has calls when its turn is over. */
     public @Nullable T next() {
-        Share share = line.poll();
-        if (share == null) {
+        if (isEmpty()) {
             return null;
         }
-        share.inLine = false;
-        front = share.place;
+        Credential credential = credentials.next();
+        Share share = credential.callers.next();
+        credential.work += WORK_PER_TURN;
+        if (!credential.callers.waiting.isEmpty()) {
+            credentials.join(credential);
+        }
         return share.caller;
     }
 
-    /** One caller's record of work. */
-    public final class Share {
+    private Credential retain(String name) {
+        Credential credential = byName.computeIfAbsent(name, Credential::new);
+        credential.shares++;
+        return credential;
+    }
+
+    private static class Account {
+        long work;
+        long place;
+        long arrival;
+        boolean waits;
+    }
+
+    private static final class Level<A extends Account> {
+        final PriorityQueue<A> waiting = new PriorityQueue<>(
+                Comparator.<A>comparingLong(account -> account.place).thenComparingLong(account -> account.arrival));
+
+        /** The place of the last one served. */
+        private long front;
+
+        private long arrivals;
+
+        void join(A account) {
+            if (!account.waits) {
+                account.waits = true;
+                account.place = account.work = Math.max(account.work, front);
+                account.arrival = ++arrivals;
+                waiting.add(account);
+            }
+        }
+
+        /** One that was charged while it waited moves back when it reaches the front. */
+        A next() {
+            while (true) {
+                A first = waiting.remove();
+                first.waits = false;
+                if (first.place == first.work) {
+                    front = first.place;
+                    return first;
+                }
+                join(first);
+            }
+        }
+    }
+
+    private final class Credential extends Account {
+        final String name;
+        final Level<Share> callers = new Level<>();
+        int shares;
+
+        Credential(String name) {
+            this.name = name;
+        }
+    }
+
+    /** One caller's record of work. It belongs to the credential with no name until it is given another. */
+    public final class Share extends Account {
         private final T caller;
-        private long work;
-        private long place;
-        private long arrival;
-        private boolean inLine;
+        private Credential credential = retain("");
 
         private Share(T caller) {
             this.caller = caller;
         }
 
+        /** Call this before it first joins. */
+        public void belongTo(String name) {
+            close();
+            credential = retain(name);
+        }
+
         /** Does nothing if it is in line already. */
         public void join() {
-            if (!inLine) {
-                inLine = true;
-                work = Math.max(work, front);
-                place = work;
-                arrival = ++arrivals;
-                line.add(this);
-            }
+            credential.callers.join(this);
+            credentials.join(credential);
         }
 
         public void charge(long workDone) {
             work += workDone;
+            credential.work += workDone;
+        }
+
+        public void close() {
+            if (--credential.shares == 0) {
+                byName.remove(credential.name);
+            }
         }
     }
 }

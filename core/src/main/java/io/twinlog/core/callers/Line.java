@@ -2,13 +2,15 @@ package io.twinlog.core.callers;
 
 import io.twinlog.core.port.Clock;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /**
  * The way into a stage that holds only so much at a time, such as the disk log. It has two rules. A call waits only if it
- * can still be answered by its deadline. And callers take turns by the weight that they ask for, so neither many calls nor
- * large ones keep another caller out. Safe on any thread.
+ * can still be answered by its deadline. And credentials, and then their callers, take turns by the weight that they ask for, so neither many calls nor
+ * large ones nor many connections keep another out. Safe on any thread.
  */
 public final class Line {
     /** A forecast is trusted to within half of itself. */
@@ -33,6 +35,7 @@ public final class Line {
 
     private long waitingWeight;
     private int waitingCallers;
+    private final Map<String, Integer> waitingCallersByCredential = new HashMap<>();
     private long admittedWeight;
     /** How long the last few stayed once they were admitted. */
     private long passageNanos;
@@ -93,7 +96,24 @@ public final class Line {
 
         private long waitingWeight;
 
+        private String credential = "";
+
         private Caller() {}
+
+        /** Call this before it first joins. */
+        public void belongTo(String name) {
+            credential = name;
+        }
+
+        private void addWaiting(long weight) {
+            int callers = Long.signum(waitingWeight + weight) - Long.signum(waitingWeight);
+            waitingWeight += weight;
+            Line.this.waitingWeight += weight;
+            if (callers != 0) {
+                waitingCallers += callers;
+                waitingCallersByCredential.merge(credential, callers, (a, b) -> a + b == 0 ? null : a + b);
+            }
+        }
 
         /**
          * Estimates the wait of this caller's next call. Its own calls come first, and as much again of each other
@@ -120,7 +140,7 @@ public final class Line {
                 } else {
                     return pass;
                 }
-                end = pass.place + weight;
+                end = pass.place + weight * waitingCallersByCredential.getOrDefault(credential, 1);
                 return pass;
             }
         }
@@ -150,10 +170,7 @@ public final class Line {
         private void setWaiting(boolean waits) {
             var _ = waits ? waiting.add(this) : waiting.remove(this);
             state = waits ? State.WAITING : State.OUT;
-            waitingCallers -= Long.signum(caller.waitingWeight);
-            caller.waitingWeight += waits ? weight : -weight;
-            waitingWeight += waits ? weight : -weight;
-            waitingCallers += Long.signum(caller.waitingWeight);
+            caller.addWaiting(waits ? weight : -weight);
         }
 
         private void admit(long nowNanos) {

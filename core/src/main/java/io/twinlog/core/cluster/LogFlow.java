@@ -5,6 +5,12 @@ public interface LogFlow {
     /** How much more may be proposed without queuing for the links. It may be negative. */
     long roomBytes();
 
+    /** Until this time there is no room, whatever commits. */
+    long resumesAt();
+
+    /** Says that calls of the entry that was just proposed have stood in a queue. */
+    void noteBacklog();
+
     /**
      * An entry that has reached this size should be proposed at once.
      *

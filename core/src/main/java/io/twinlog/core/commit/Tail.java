@@ -35,6 +35,7 @@ public final class Tail {
 
     private volatile long wakeAtBytes;
     private volatile boolean paused;
+    private volatile boolean backlog;
 
     /** How much more the workers may hand over. */
     private volatile long roomBytes;
@@ -95,6 +96,22 @@ public final class Tail {
     /** Whether so much waits for the followers that more would only queue. Calls then wait where they can be dropped. */
     public boolean isFull() {
         return handedBytes.get() > roomBytes;
+    }
+
+    /** On a worker whose calls have stood in a queue. */
+    public void noteBacklog() {
+        if (!backlog) {
+            backlog = true;
+        }
+    }
+
+    /** On the loop: whether any have since it last asked. */
+    public boolean takeBacklog() {
+        boolean noted = backlog;
+        if (noted) {
+            backlog = false;
+        }
+        return noted;
     }
 
     /** The size at which the links want an entry to end. */

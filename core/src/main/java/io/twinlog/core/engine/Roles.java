@@ -87,7 +87,8 @@ final class Roles {
     }
 
     private Role follow(Role.Following following) {
-        if (links.hasUnansweredAttach() || (hasNewLeader() && !logs.leaderAddress().isEmpty())) {
+        if (links.hasUnansweredAttach()
+                || (hasNewLeader() && !logs.leaderAddress().isEmpty())) {
             links.detachAll(detached());
         }
         return following;

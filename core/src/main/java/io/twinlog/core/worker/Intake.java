@@ -4,6 +4,7 @@ import io.twinlog.core.callers.Binding;
 import io.twinlog.core.callers.FairQueue;
 import io.twinlog.core.callers.HeapMeter;
 import io.twinlog.core.callers.Line;
+import io.twinlog.core.port.Access;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.transactions.ProgramSource;
 import io.twinlog.core.transactions.SchemaChanges;
@@ -37,6 +38,9 @@ final class Intake {
     private static final int MOST_PASSED = 1024;
 
     private static final Failure TOO_LATE = ErrorCode.TIMED_OUT.failure("its time ran out before it could run");
+    /** A call that has waited this long for its turn shows that more is asked for than the cluster can do. */
+    private static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private static final long[] NONE = {};
     private static final long NO_PROGRAM = Long.MIN_VALUE;
 
@@ -63,6 +67,9 @@ final class Intake {
     /** The next calls' timeouts count from this moment or a later one, if the client has named it. */
     private long sentAtNanos = Long.MAX_VALUE;
 
+    /** When the last call that was read had arrived. */
+    private long arrivedNanos;
+
     private boolean stalled;
 
     /** Its place in the line for large runs, while a large program is next to be prepared. */
@@ -78,6 +85,11 @@ final class Intake {
 
         this.programs =
                 new SessionPrograms(place.programs, place.budget.programs().newAccount());
+    }
+
+    /** The caller has authenticated. */
+    void identify(Access access) {
+        share.belongTo(access.principal());
     }
 
     void bind(Binding newBinding, Version record) {
@@ -178,6 +190,11 @@ final class Intake {
                     putBack(call);
                     break;
                 } else if (admit(call, first)) {
+                    if (isNew
+                            && nowNanos - arrivedNanos > BACKLOG_NANOS
+                            && place.view() instanceof View.Leading leading) {
+                        leading.tail().noteBacklog();
+                    }
                     return call;
                 }
             }
@@ -219,6 +236,7 @@ final class Intake {
     /** Returns null for a call that gets no answer here. */
     private @Nullable Call read(ByteSource in) {
         Inbox.Frame frame = session.inbox.first();
+        arrivedNanos = frame.arrivedNanos;
         Call call = worker.newCall(session);
         call.read(session, frame, in, Math.min(sentAtNanos, frame.arrivedNanos));
         EncodedCall encoded = call.encoded;
@@ -473,6 +491,7 @@ final class Intake {
         returned.forEach(worker::recycle);
         returned.clear();
         programs.close();
+        share.close();
         session.waiting.add(-(long) Long.BYTES * unconfirmed.length);
         unconfirmed = NONE;
         preparing = Call.leave(preparing);

@@ -17,6 +17,7 @@ import io.twinlog.protocol.wire.EncodedProgram;
 import io.twinlog.protocol.wire.RequestDecoder;
 import io.twinlog.protocol.wire.Wire;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ public final class Session {
 
     /** Room for a hello with the longest token. */
     private static final int FIRST_FRAME_BYTES = 4 * Wire.TOKEN_BYTES;
+
+    /** Sweeps and index builds share the node with the credentials under this name, which none can have. */
+    private static final String OWN_WORK = "_own";
 
     private static final int CLIENT_COUNT_STEP = 256;
     private static final int LEAST_READ_BYTES = 512;
@@ -89,7 +93,13 @@ public final class Session {
     Session(Worker worker, Outlet outlet) {
         this(worker, outlet, Authenticator.OPEN);
         link = new LoopLink(this, Access.OPEN);
+        identify(new Access.Unchecked(OWN_WORK));
         outbox.sendNoSchema();
+    }
+
+    private void identify(Access access) {
+        intake.identify(access);
+        List.of(largeRuns, largeAnswers, diskCommits).forEach(caller -> caller.belongTo(access.principal()));
     }
 
     /** Whether its caller is a part of the node itself. */
@@ -206,6 +216,7 @@ public final class Session {
         }
         try {
             link = new LoopLink(this, authenticator.admit(hello.token(), this::onRevoked));
+            identify(link.access());
             link.hand(hello, 0);
         } catch (Failure failure) {
             outbox.send(new Reply.Rejected(failure.code(), failure.getMessage()));

@@ -3,6 +3,7 @@ package io.twinlog.core.callers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.port.Clock;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,27 @@ class LineTest implements Clock {
 
         large.leave();
         assertThat(backlog).filteredOn(Line.Pass::isAdmitted).containsExactly(backlog.get(2), backlog.get(3));
+    }
+
+    @Test
+    void aCredentialWithManyCallersGetsNoMoreThanOneWithOne() {
+        List<Line.Pass> crowd = new ArrayList<>();
+        List<Line.Caller> callers = Stream.generate(line::newCaller).limit(10).toList();
+        for (int call = 0; call < 500; call++) {
+            crowd.add(join(callers.get(call % 10), 10, NEVER));
+        }
+        Line.Caller other = line.newCaller();
+        other.belongTo("other");
+        List<Line.Pass> alone =
+                Stream.generate(() -> join(other, 10, NEVER)).limit(100).toList();
+        for (int turn = 0; turn < 220; turn++) {
+            Stream.concat(crowd.stream(), alone.stream())
+                    .filter(Line.Pass::isAdmitted)
+                    .findAny()
+                    .orElseThrow()
+                    .leave();
+        }
+        assertThat(alone).allMatch(Line.Pass::isOut);
     }
 
     @Test

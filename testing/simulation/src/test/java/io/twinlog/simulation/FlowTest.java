@@ -5,7 +5,6 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
@@ -119,7 +118,6 @@ class FlowTest {
 
     /** The load is more than any link carries, so the quickest majority sets a pace that the others cannot hold. */
     @Test
-    @KnownBug(journal = "f7-overload-pushes-followers-out", failsWith = "a node to spare")
     void overloadLeavesANodeToSpare() {
         start(Links.DEFAULT.withDelivery("direct"));
         followers.forEach(node -> narrow(node, LOG_BYTES_PER_SECOND * 80 / 100));

@@ -13,12 +13,14 @@ import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.port.Access;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.Wire;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Network;
 import java.util.Comparator;
@@ -138,6 +140,37 @@ class FairnessTest extends EngineScenario {
         assertThat(greedy.all(Reply.Done.class))
                 .filteredOn(other -> other.position() < done.position())
                 .hasSizeLessThanOrEqualTo(256);
+    }
+
+    @Test
+    void aCredentialGainsNothingFromManyConnections() {
+        List<RawSession> greedy = many(20, number -> sessionOf("greedy").attach(100 + number));
+        RawSession other = sessionOf("other").attach(78);
+        greedy.forEach(session -> session.send(many(1000, _ -> session.call(LONG_MS, addOne("a")))));
+        other.send(many(1000, _ -> other.call(LONG_MS, addOne("a"))));
+        cluster.await("the other's answers", () -> other.all(Reply.Done.class).size() == 1000);
+        List<Reply.Done> answers = other.all(Reply.Done.class);
+        assertThat(answers.getLast().position() - answers.getFirst().position())
+                .as("commits of both, while one made 1,000")
+                .isBetween(1700L, 2300L);
+    }
+
+    private RawSession sessionOf(String credential) {
+        return new RawSession(cluster, manager(), Wire.HIGHEST_VERSION, new Access.Unchecked(credential));
+    }
+
+    @Test
+    void anAttachThatAFollowerRefusedIsGrantedOnceItLeads() {
+        List<RawSession> waiting = cluster.nodesExcept(List.of(manager())).stream()
+                .map(follower -> new RawSession(cluster, follower))
+                .toList();
+        waiting.forEach(session -> session.send(new Request.Attach(77, 1)));
+        cluster.runFor(SECOND);
+        manager().kill();
+        cluster.runFor(2 * SECOND);
+        assertThat(waiting)
+                .flatMap(session -> session.all(Reply.Attached.class))
+                .hasSize(1);
     }
 
     @Test
