@@ -375,7 +375,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A full heap left an embedded node's folder locked](a-full-heap-leaves-a-store-locked.md) | Fixed |
 | [A repeated `revoke` waited for no node](a-repeated-revoke-waits-for-nobody.md) | Fixed |
 | [A mirror kept a wrong row after the cluster had repaired it](a-mirror-keeps-a-wrong-row.md) | Fixed |
-| [A node stopped itself during a failover](a-node-stopped-itself-in-a-failover.md) | Open |
+| [A node stopped itself during a failover](a-node-stopped-itself-in-a-failover.md) | Fixed |
 | [After pods swapped addresses, a ready node refused every write](swapped-addresses.md) | Fixed |
 | [A failing name server turned a short cut into an outage](a-failing-name-server-stops-the-cluster.md) | Fixed |
 | [Commands failed through a forwarded port](commands-fail-through-a-forwarded-port.md) | Fixed |
