@@ -22,6 +22,7 @@
     <module>launcher</module>
     <module>broker</module>
     <module>artemis</module>
+    <module>agent</module>
     <module>bench</module>
     <module>testing/faults</module>
     <module>cli</module>
@@ -33,6 +34,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
     <test.forks>0.1C</test.forks>
+    <bouncycastle.version>1.87</bouncycastle.version>
     <netty.version>4.2.21.Final</netty.version>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Byte arrays in records are deliberate: messages carry encoded rows and are never compared.
@@ -141,6 +143,11 @@
       <dependency>
         <groupId>io.twinlog</groupId>
         <artifactId>twinlog-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.twinlog</groupId>
+        <artifactId>twinlog-agent</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

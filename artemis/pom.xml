@@ -60,7 +60,7 @@
           <forceCreation>true</forceCreation>
         </configuration>
       </plugin>
-      <!-- The jar includes twinlog-broker, so that a broker's lib/ needs the same four jars in every release. -->
+      <!-- The jar includes twinlog-broker and what that uses of Bouncy Castle, so that a broker's lib/ needs the same four jars in every release. -->
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>
         <version>3.6.2</version>
@@ -69,8 +69,28 @@
           <artifactSet>
             <includes>
               <include>io.twinlog:twinlog-broker</include>
+              <include>org.bouncycastle:bcprov-jdk18on</include>
             </includes>
           </artifactSet>
+          <minimizeJar>true</minimizeJar>
+          <filters>
+            <filter>
+              <artifact>org.bouncycastle:*</artifact>
+              <excludes>
+                <exclude>META-INF/**</exclude>
+                <exclude>**/*.properties</exclude>
+                <exclude>org/bouncycastle/jcajce/**</exclude>
+                <exclude>org/bouncycastle/jce/**</exclude>
+                <exclude>org/bouncycastle/pqc/**</exclude>
+              </excludes>
+            </filter>
+          </filters>
+          <relocations>
+            <relocation>
+              <pattern>org.bouncycastle</pattern>
+              <shadedPattern>io.twinlog.shaded.org.bouncycastle</shadedPattern>
+            </relocation>
+          </relocations>
         </configuration>
         <executions>
           <execution>

@@ -19,6 +19,10 @@
       <artifactId>twinlog-broker</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-agent</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-csv</artifactId>
       <version>1.14.1</version>

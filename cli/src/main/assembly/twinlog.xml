@@ -16,6 +16,8 @@
         <include>twinlog</include>
         <include>scripts/find-jdk</include>
         <include>scripts/make-start-cache</include>
+        <include>examples/agent/broker.py</include>
+        <include>examples/artemis/run</include>
       </includes>
       <fileMode>0755</fileMode>
     </fileSet>
@@ -28,6 +30,9 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>deploy/**</include>
+        <include>adapters/aedes/*.*</include>
+        <include>adapters/aedes/src/**</include>
+        <include>examples/artemis/*.*</include>
         <include>examples/http/**</include>
         <include>examples/standalone/pom.xml</include>
         <include>examples/standalone/src/**</include>

@@ -27,8 +27,11 @@ public final class BrokerTables {
     /** Those that only brokers write. A running broker makes no others again, since an empty table of policies allows everything. */
     static CompletableFuture<?> createOwn(Twinlog db, String tables) {
         CompletableFuture<?> made = CompletableFuture.completedFuture(true);
-        for (TableDefinition table :
-                List.of(ConnectionCounts.definition(tables), Kicks.definition(tables), Sessions.definition(tables))) {
+        for (TableDefinition table : List.of(
+                ConnectionCounts.definition(tables),
+                Kicks.definition(tables),
+                Sessions.definition(tables),
+                Secrets.definition(tables))) {
             made = made.thenCompose(before -> db.tables().createAsync(table));
         }
         return made;

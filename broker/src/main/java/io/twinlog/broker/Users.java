@@ -27,7 +27,7 @@ import java.util.function.Function;
 /** The disk table of users. */
 public final class Users {
     /** A wrong password is checked against each of them. */
-    private static final int MOST_PASSWORDS = 16;
+    public static final int MOST_PASSWORDS = 16;
 
     private static final String CLIENT_IDS = "clientIds";
 

@@ -69,6 +69,10 @@ public final class Main {
         all.put("clock", () -> new CommandLine(new ClockCommand()));
         all.put("seats", () -> new CommandLine(new SeatsCommand()));
 
+        // Running brokers on one.
+        all.put("users", () -> new CommandLine(new UsersCommand()));
+        all.put("agent", () -> new CommandLine(new AgentCommand()));
+
         // Measuring one.
         all.put("bench", () -> new CommandLine(new BenchCommand()));
 

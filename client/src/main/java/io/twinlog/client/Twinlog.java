@@ -259,6 +259,11 @@ public final class Twinlog implements AutoCloseable {
         return calls.client().catalog.protocolVersion();
     }
 
+    /** Tells its cluster from any other, and from one that was restored from its backup. Zero until a node has answered. */
+    public long clusterId() {
+        return calls.client().catalog.clusterId();
+    }
+
     /** An operator's request, such as {@code status}, to one node. The argument and the result are JSON. */
     public String admin(String action, String argument) {
         return calls.await(() -> adminAsync(action, argument));

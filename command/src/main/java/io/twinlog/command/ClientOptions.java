@@ -77,9 +77,13 @@ public final class ClientOptions {
 
     /** For a client that is not yet connected. */
     public Options options() {
+        return optionsFor(addresses);
+    }
+
+    public Options optionsFor(List<String> seats) {
         Path trusted = certificateAuthority();
         try {
-            return Twinlog.options(addresses)
+            return Twinlog.options(seats)
                     .tokenFrom(this::token)
                     .timeout(timeout())
                     .tls(trusted == null ? null : Authority.trusting(trusted));

@@ -52,7 +52,7 @@ public final class PasswordChecks implements AutoCloseable {
     public CompletableFuture<Optional<PasswordHash>> find(List<PasswordHash> hashes, byte[] password) {
         CompletableFuture<Optional<PasswordHash>> found = CompletableFuture.completedFuture(Optional.empty());
         for (PasswordHash hash : hashes.stream()
-                .sorted(Comparator.comparingInt(PasswordHash::rounds))
+                .sorted(Comparator.comparingInt(PasswordHash::cost))
                 .toList()) {
             found = found.thenCompose(earlier -> earlier.isPresent()
                     ? CompletableFuture.completedFuture(earlier)
@@ -62,7 +62,7 @@ public final class PasswordChecks implements AutoCloseable {
     }
 
     private CompletableFuture<Boolean> check(PasswordHash hash, byte[] password) {
-        if (hash.rounds() == 0) {
+        if (hash.cost() == 0) {
             return CompletableFuture.completedFuture(hash.matches(password));
         }
         String pair = PasswordHash.fingerprint((hash.text() + PasswordHash.fingerprint(password)).getBytes(UTF_8));

@@ -27,7 +27,7 @@ class PasswordsTest {
     void aKeysHashIsSalted() {
         PasswordHash first = PasswordHash.of(KEY, PasswordHash.DEFAULT_ROUNDS);
         PasswordHash second = PasswordHash.of(KEY, PasswordHash.DEFAULT_ROUNDS);
-        assertThat(first.hash()).isNotEqualTo(second.hash());
+        assertThat(((Pbkdf2Hash) first).hash()).isNotEqualTo(((Pbkdf2Hash) second).hash());
         assertThat(List.of(first, second)).allMatch(hash -> hash.matches(KEY));
     }
 

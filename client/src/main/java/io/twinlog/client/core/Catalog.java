@@ -8,6 +8,7 @@ public final class Catalog {
     private final long mostDroppedColumns;
     private volatile KnownTables current;
     private volatile int protocolVersion;
+    private volatile long clusterId;
 
     /** @param mostDroppedColumns past this, the tables that were dropped first are forgotten */
     public Catalog(long mostDroppedColumns) {
@@ -45,13 +46,18 @@ public final class Catalog {
         }
     }
 
-    synchronized void learnProtocol(int version) {
+    synchronized void learnCluster(long id, int version) {
+        clusterId = id;
         protocolVersion = Math.max(protocolVersion, version);
     }
 
     /** The highest that any node of the cluster has named, or zero before the first has. */
     public int protocolVersion() {
         return protocolVersion;
+    }
+
+    public long clusterId() {
+        return clusterId;
     }
 
     public Schema newest() {

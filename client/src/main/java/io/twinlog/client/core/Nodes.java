@@ -197,7 +197,7 @@ final class Nodes {
         connection.node.problem = founded ? null : "it has not yet founded or joined a cluster";
         if (founded) {
             clusterId = welcome.clusterId();
-            catalog.learnProtocol(welcome.version());
+            catalog.learnCluster(clusterId, welcome.version());
         }
         if (founded || clusterId == 0) {
             seats = welcome.seatAddresses();

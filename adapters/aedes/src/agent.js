@@ -1,0 +1,146 @@
+import { backOffMs, Link } from "./link.js";
+import { Topics } from "./topics.js";
+
+/** @import { Message } from "./link.js" */
+
+/** Why the agent did not admit a client. */
+export class Refusal extends Error {
+  /** @param {{ code: string, reason?: string, message: string }} error */
+  constructor({ code, reason, message }) {
+    super(message);
+    this.reason = reason ?? code;
+  }
+}
+
+/** An admitted client, with its present rights. */
+export class Connection {
+  /** Why it must be closed, once it must. @type {string | undefined} */
+  endedBy;
+  /** Set while its resumption waits to be tried again. @type {NodeJS.Timeout | undefined} */
+  retry;
+
+  /**
+   * @param {Message} admission
+   * @param {() => void} close
+   */
+  constructor(admission, close) {
+    /** @type {string} */
+    this.id = admission.connection;
+    /** @type {boolean} */
+    this.hasStaleSession = admission.staleSession;
+    /** @type {string} */
+    this.ticket = admission.ticket;
+    this.publish = new Topics(admission.publish);
+    this.subscribe = new Topics(admission.subscribe);
+    this.close = close;
+    this.onRights = () => {};
+  }
+
+  /** @param {Message} news */
+  update(news) {
+    this.ticket = news.ticket;
+    this.publish = new Topics(news.publish);
+    this.subscribe = new Topics(news.subscribe);
+    this.onRights();
+  }
+
+  /**
+   * @param {string} why
+   * @param {import("./topics.js").Rules} [publish] what is left for its will
+   */
+  end(why, publish) {
+    this.endedBy = why;
+    if (publish) this.publish = new Topics(publish);
+    this.close();
+  }
+}
+
+/** Admits and releases connections, and resumes them whenever the agent has been away. It knows nothing of Aedes. */
+export class Agent {
+  #link;
+  #timeoutMs;
+  /** @type {Map<string, Connection>} */
+  #connections = new Map();
+  /** Each sends the request of an admission that still has no answer. @type {Set<() => void>} */
+  #admissions = new Set();
+
+  /** @param {import("./types.js").Options} options */
+  constructor({ socket, timeoutMs = 15_000, warn = console.warn }) {
+    if (!socket) throw new TypeError("options.socket must be the path of the agent's socket");
+    this.#timeoutMs = timeoutMs;
+    this.#link = new Link(socket, { warn, onOpen: () => this.#catchUp(), onEvent: (event) => this.#obey(event) });
+  }
+
+  /**
+   * Fails with a {@link Refusal}.
+   * @param {Message} fields those of an `admit`
+   * @param {() => void} close closes the client's connection
+   * @returns {Promise<Connection>}
+   */
+  admit(fields, close) {
+    return new Promise((resolve, reject) => {
+      const timeout = setTimeout(() => {
+        this.#admissions.delete(send);
+        reject(new Refusal({ code: "unavailable", message: "Twinlog's agent did not answer in time" }));
+      }, this.#timeoutMs).unref();
+      const send = () =>
+        this.#link.send({ op: "admit", ...fields }, (answer) => {
+          clearTimeout(timeout);
+          const isWanted = this.#admissions.delete(send);
+          if (answer.error) return reject(new Refusal(answer.error));
+          const connection = new Connection(answer, close);
+          this.#connections.set(connection.id, connection);
+          if (isWanted) resolve(connection);
+          else this.release(connection);
+        });
+      this.#admissions.add(send);
+      send();
+    });
+  }
+
+  /** @param {Connection} connection */
+  release(connection) {
+    clearTimeout(connection.retry);
+    this.#connections.delete(connection.id);
+    this.#link.send({ op: "release", connection: connection.id });
+  }
+
+  /** The agent then releases whatever is left. */
+  close() {
+    this.#connections.forEach((connection) => clearTimeout(connection.retry));
+    this.#link.close();
+  }
+
+  #catchUp() {
+    this.#connections.forEach((connection) => this.#resume(connection, 0));
+    this.#admissions.forEach((send) => send());
+  }
+
+  /**
+   * Only a denial closes the connection, so that an outage drops nobody.
+   * @param {Connection} connection
+   * @param {number} failures
+   */
+  #resume(connection, failures) {
+    clearTimeout(connection.retry);
+    this.#link.send({ op: "resume", ticket: connection.ticket }, (answer) => {
+      if (!this.#connections.has(connection.id)) {
+        this.release(connection);
+      } else if (!answer.error) {
+        connection.update(answer);
+      } else if (answer.error.code === "denied") {
+        const keepsWill = ["id_in_use", "kicked"].includes(answer.error.reason);
+        connection.end(answer.error.reason, keepsWill ? undefined : { allow: [], deny: [] });
+      } else {
+        connection.retry = setTimeout(() => this.#resume(connection, failures + 1), 4 * backOffMs(failures));
+      }
+    });
+  }
+
+  /** @param {Message} event */
+  #obey(event) {
+    const connection = this.#connections.get(event.connection);
+    if (event.event === "close") connection?.end(event.why, event.publish);
+    else if (event.event === "rights") connection?.update(event);
+  }
+}

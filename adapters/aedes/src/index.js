@@ -1,0 +1,162 @@
+import { Agent, Refusal } from "./agent.js";
+
+/**
+ * @import { Aedes, Client } from "aedes"
+ * @import { Connection } from "./agent.js"
+ */
+
+/**
+ * What the adapter uses of Aedes beyond its type declarations.
+ * @typedef {Client & { subscriptions: Record<string, unknown> }} Subscriber
+ * @typedef {object} Persistence
+ * @property {(client: Client) => Promise<void>} cleanSubscriptions
+ * @property {(client: Client, filters: string[]) => Promise<void>} removeSubscriptions
+ * @property {(client: Client) => Promise<void>} [cleanIncoming]
+ */
+
+const UNAVAILABLE = 3;
+
+/** The CONNACK of MQTT 3.1.1 for each reason of a refusal. @type {Record<string, number>} */
+const RETURN_CODES = { bad_id: 2, id_in_use: 2, bad_user: 4, limit: 5, will: 5 };
+
+/** @type {typeof import("./types.js").useTwinlog} */
+export function useTwinlog(broker, options) {
+  const agent = new Agent(options);
+  const admissions = new Admissions(broker, agent);
+  const { preConnect, authenticate, authorizePublish, authorizeSubscribe, authorizeForward } = broker;
+  /** @type {WeakMap<Client, string | undefined>} */
+  const wills = new WeakMap();
+  const { connections } = admissions;
+  broker.on("closed", () => agent.close());
+
+  broker.preConnect = (client, packet, done) => {
+    wills.set(client, packet.will?.topic);
+    preConnect.call(broker, client, packet, done);
+  };
+
+  broker.authenticate = (client, user, password, done) =>
+    authenticate.call(broker, client, user, password, (error, passed) => {
+      if (error || !passed) return done(error, passed);
+      admissions.admit(client, user ?? "", password?.toString("base64") ?? "", wills.get(client)).then(
+        () => done(null, true),
+        (refusal) => done(Object.assign(refusal, { returnCode: RETURN_CODES[refusal.reason] ?? UNAVAILABLE }), false),
+      );
+    });
+
+  // A will that a dead node of an Aedes cluster has left comes with no client. It was checked when that client connected.
+  broker.authorizePublish = (client, packet, done) =>
+    authorizePublish.call(broker, client, packet, (error) => {
+      const isAllowed = !client || connections.get(client)?.publish.include(packet.topic);
+      done(error ?? (isAllowed ? null : new Error("the client may not publish to this topic")));
+    });
+
+  broker.authorizeSubscribe = (client, asked, done) =>
+    authorizeSubscribe.call(broker, client, asked, (error, subscription) =>
+      done(error, subscription && connections.get(client)?.subscribe.include(subscription.topic) ? subscription : null),
+    );
+
+  // Messages may have been queued for a stored session before its rights changed.
+  broker.authorizeForward = (client, packet) =>
+    connections.get(client)?.subscribe.include(packet.topic) ? authorizeForward.call(broker, client, packet) : null;
+}
+
+/** Ties Aedes's clients to the agent's connections. */
+class Admissions {
+  #broker;
+  #agent;
+  /** The last admission in progress of each client ID. @type {Map<string, Promise<void>>} */
+  #latest = new Map();
+  /** @type {WeakMap<Client, Promise<void>>} */
+  #closings = new WeakMap();
+  /** An entry outlasts its connection, for the will. @type {WeakMap<Client, Connection>} */
+  connections = new WeakMap();
+
+  /**
+   * @param {Aedes} broker
+   * @param {Agent} agent
+   */
+  constructor(broker, agent) {
+    this.#broker = /** @type {Aedes & { persistence: Persistence, clients: Record<string, Client | undefined> }} */ (
+      broker
+    );
+    this.#agent = agent;
+  }
+
+  /**
+   * Those of one client ID take turns, so that Aedes and Twinlog agree on which came last.
+   * @param {Client} client
+   * @param {string} user
+   * @param {string} passwordBase64
+   * @param {string | undefined} willTopic
+   */
+  async admit(client, user, passwordBase64, willTopic) {
+    const run = () => this.#admitNow(client, user, passwordBase64, willTopic);
+    const turn = this.#latest.get(client.id)?.then(run, run) ?? run();
+    this.#latest.set(client.id, turn);
+    try {
+      await turn;
+    } finally {
+      if (this.#latest.get(client.id) === turn) this.#latest.delete(client.id);
+    }
+  }
+
+  /** @type {Admissions["admit"]} */
+  async #admitNow(client, user, passwordBase64, willTopic) {
+    if (client.closed) throw new Error("the client has left");
+    const request = {
+      client: client.id,
+      user,
+      passwordBase64,
+      address: addressOf(client),
+      cleanStart: client.clean,
+      keepSession: !client.clean,
+    };
+    const connection = await this.#agent.admit(request, () => this.#close(client));
+    if (client.conn.destroyed) this.#agent.release(connection);
+    else client.conn.once("close", () => this.#agent.release(connection));
+    if (connection.hasStaleSession) await this.#discardSession(client);
+    if (client.conn.destroyed || connection.endedBy) throw new Error("the connection has ended");
+    if (willTopic !== undefined && !connection.publish.include(willTopic)) {
+      throw new Refusal({ code: "denied", reason: "will", message: "the client may not publish to its will's topic" });
+    }
+    this.connections.set(client, connection);
+    connection.onRights = () => this.#endForbiddenSubscriptions(/** @type {Subscriber} */ (client), connection);
+    // If its closing ended later, Aedes would take the new client for it, and unregister that.
+    const displaced = this.#broker.clients[client.id];
+    if (displaced) await this.#close(displaced);
+  }
+
+  /** @param {Client} client */
+  #close(client) {
+    const closing = this.#closings.get(client) ?? new Promise((resolve) => client.close(resolve));
+    this.#closings.set(client, closing);
+    return closing;
+  }
+
+  /** A clean start on another broker has ended it. @param {Client} client */
+  async #discardSession(client) {
+    await this.#broker.persistence.cleanSubscriptions(client);
+    await this.#broker.persistence.cleanIncoming?.(client);
+    await new Promise((resolve) => client.emptyOutgoingQueue(() => resolve(undefined)));
+  }
+
+  /**
+   * @param {Subscriber} client
+   * @param {Connection} connection
+   */
+  #endForbiddenSubscriptions(client, connection) {
+    const forbidden = Object.keys(client.subscriptions).filter((filter) => !connection.subscribe.include(filter));
+    if (forbidden.length === 0) return;
+    client.unsubscribe(forbidden);
+    if (!client.clean)
+      this.#broker.persistence.removeSubscriptions(client, forbidden).catch((error) => client.emit("error", error));
+  }
+}
+
+/** @param {Client} client */
+function addressOf({ conn }) {
+  if (!("remoteAddress" in conn) || !conn.remoteAddress) return "";
+  return conn.remoteFamily === "IPv6"
+    ? `[${conn.remoteAddress}]:${conn.remotePort}`
+    : `${conn.remoteAddress}:${conn.remotePort}`;
+}

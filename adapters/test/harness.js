@@ -1,0 +1,154 @@
+import assert from "node:assert/strict";
+import { execFile, execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+import mqtt from "mqtt";
+
+export const root = resolve(import.meta.dirname, "../..");
+
+/** An unpacked tarball, or a build of the checkout. */
+const home =
+  process.env.TWINLOG_HOME ?? execFileSync(join(root, "scripts/build-if-changed"), { encoding: "utf8" }).trim();
+
+/**
+ * Waits for a condition, with patience enough for a crowded machine.
+ * @param {() => unknown} holds
+ * @param {() => string} describe
+ */
+export async function until(holds, describe = () => `never true: ${holds}`) {
+  for (const deadline = Date.now() + 120_000; !(await holds()); await sleep(10)) {
+    if (Date.now() > deadline) assert.fail(describe());
+  }
+}
+
+export async function freePort() {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
+  await once(server.close(), "close");
+  return port;
+}
+
+/** A process and its children. */
+export class Program {
+  output = "";
+
+  /**
+   * @param {string[]} command
+   * @param {NodeJS.ProcessEnv} env
+   */
+  constructor([file, ...words], env) {
+    this.child = spawn(file, words, { env, detached: true, stdio: ["ignore", "pipe", "pipe"] });
+    for (const stream of [this.child.stdout, this.child.stderr]) stream.on("data", (text) => (this.output += text));
+  }
+
+  get hasEnded() {
+    return this.child.exitCode !== null || this.child.signalCode !== null;
+  }
+
+  /** @param {string} text */
+  async printed(text) {
+    await until(
+      () => this.output.includes(text) || this.hasEnded,
+      () => this.output,
+    );
+    assert.ok(!this.hasEnded, this.output);
+    return this;
+  }
+
+  /** @param {NodeJS.Signals} signal */
+  async stop(signal = "SIGKILL") {
+    if (this.hasEnded || !this.child.pid) return;
+    process.kill(-this.child.pid, signal);
+    await once(this.child, "exit");
+  }
+}
+
+/** A cluster on loopback, with the brokers and devices around it. */
+export class Site {
+  folder = mkdtempSync(join(tmpdir(), "twinlog-"));
+  /** @type {NodeJS.ProcessEnv} */
+  #env = { ...process.env, TWINLOG_HOME: home };
+  /** @type {(() => unknown)[]} */
+  #cleanUps = [];
+
+  /** @param {number} nodes */
+  async up(nodes) {
+    this.#env.TWINLOG_CONNECT = /^--connect (.*)/m.exec(await this.cluster(`up --nodes ${nodes}`))?.[1];
+  }
+
+  /** @param {string} words */
+  cluster(words) {
+    return this.twinlog(`cluster ${words} --dir cluster`);
+  }
+
+  /** @param {string} words */
+  async twinlog(words, input = "") {
+    const running = promisify(execFile)(join(home, "twinlog"), words.split(" "), { env: this.#env, cwd: this.folder });
+    running.child.stdin?.end(input);
+    return (await running).stdout;
+  }
+
+  /** The broker of each client ID that starts so. @param {string} prefix */
+  async brokersOf(prefix) {
+    const lines = (await this.twinlog(`devices list --json --prefix ${prefix}`)).split("\n").filter(Boolean);
+    return lines.map((line) => JSON.parse(line).broker);
+  }
+
+  /**
+   * @param {string[]} command
+   * @param {NodeJS.ProcessEnv} env
+   */
+  start(command, env = {}) {
+    const program = new Program(command, { ...this.#env, ...env });
+    this.#cleanUps.push(() => program.stop());
+    return program;
+  }
+
+  /** @param {string} broker */
+  socketOf(broker) {
+    return join(this.folder, `${broker}.sock`);
+  }
+
+  /**
+   * @param {string} broker
+   * @param {string[]} flags
+   */
+  startAgent(broker, ...flags) {
+    const command = [join(home, "twinlog"), "agent", "--broker", broker, "--socket", this.socketOf(broker), ...flags];
+    return this.start(command).printed("Twinlog admits");
+  }
+
+  /**
+   * An MQTT client that never reconnects, and keeps what it receives as "TOPIC TEXT".
+   * @param {number} port
+   * @param {string} clientId
+   * @param {import("mqtt").IClientOptions} options
+   */
+  async connect(port, clientId, options = {}) {
+    /** @type {string[]} */
+    const received = [];
+    const usual = { username: "ada", password: "key", reconnectPeriod: 0, keepalive: 0, connectTimeout: 120_000 };
+    const client = mqtt.connect({ host: "127.0.0.1", port, clientId, ...usual, ...options });
+    this.#cleanUps.push(() => client.end(true));
+    client.on("message", (topic, text) => received.push(`${topic} ${text}`));
+    const connack = await new Promise((resolve, reject) =>
+      client
+        .on("connect", resolve)
+        .on("error", reject)
+        .on("close", () => reject(new Error("closed with no CONNACK"))),
+    );
+    return Object.assign(client, { received, hadSession: connack.sessionPresent });
+  }
+
+  async close() {
+    await Promise.all(this.#cleanUps.map((cleanUp) => cleanUp()));
+    await this.cluster("down");
+    rmSync(this.folder, { recursive: true, maxRetries: 5 });
+  }
+}

@@ -1,0 +1,94 @@
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+import { freePort, Site, until } from "./harness.js";
+
+/** Debian's /usr/sbin/rabbitmq-server would change to the system's user and folders. */
+const server = process.env.RABBITMQ_SERVER ?? "/usr/lib/rabbitmq/bin/rabbitmq-server";
+
+describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => {
+  const site = new Site();
+  let port = 0;
+
+  /** @param {number} agentPort */
+  async function startRabbitMq(agentPort) {
+    const settings = [
+      "listeners.tcp = none",
+      `mqtt.listeners.tcp.1 = 127.0.0.1:${port}`,
+      "mqtt.allow_anonymous = false",
+      "auth_backends.1 = http",
+      "auth_http.http_method = post",
+      ...["user", "vhost", "resource", "topic"].map(
+        (what) => `auth_http.${what}_path = http://127.0.0.1:${agentPort}/auth/${what}`,
+      ),
+    ];
+    writeFileSync(join(site.folder, "rabbitmq.conf"), settings.join("\n") + "\n");
+    writeFileSync(join(site.folder, "plugins"), "[rabbitmq_mqtt,rabbitmq_auth_backend_http].");
+    const env = {
+      HOME: site.folder,
+      ERL_EPMD_ADDRESS: "127.0.0.1",
+      ERL_EPMD_PORT: `${await freePort()}`,
+      RABBITMQ_NODENAME: "test@localhost",
+      RABBITMQ_DIST_PORT: `${await freePort()}`,
+      RABBITMQ_CONFIG_FILE: join(site.folder, "rabbitmq.conf"),
+      RABBITMQ_ENABLED_PLUGINS_FILE: join(site.folder, "plugins"),
+      RABBITMQ_MNESIA_BASE: join(site.folder, "data"),
+      RABBITMQ_LOG_BASE: join(site.folder, "log"),
+      RABBITMQ_SERVER_ADDITIONAL_ERL_ARGS: "+S 2 -start_epmd false -kernel inet_dist_use_interface {127,0,0,1}",
+    };
+    await site.start(["epmd", "-d"], env).printed("epmd running");
+    await site.start([server], env).printed("completed with");
+  }
+
+  before(async () => {
+    port = await freePort();
+    const agentPort = await freePort();
+    const startTwinlog = async () => {
+      await site.up(1);
+      await site.startAgent("rabbit", "--http", `127.0.0.1:${agentPort}`);
+      await site.twinlog("users import - --format artemis", "ada=key\nbob=key\ncat=pä s+;%&\n");
+      await site.twinlog("put mqtt_policies subject=user:bob publish=own/%c/# subscribe=own/%c/#,v1.2/+");
+    };
+    await Promise.all([startRabbitMq(agentPort), startTwinlog()]);
+  });
+
+  after(() => site.close());
+
+  test("logins follow the table of users", async () => {
+    const cat = { username: "cat", password: "pä s+;%&" };
+    await site.connect(port, "c1", cat);
+    await assert.rejects(site.connect(port, "c2", { ...cat, password: "wrong" }), { code: 4 });
+    await assert.rejects(site.connect(port, "c2", { username: "guest", password: "guest" }), { code: 4 });
+    await site.twinlog("users change cat --client-ids c*");
+    await site.connect(port, "c2", cat);
+    await assert.rejects(site.connect(port, "d1", cat), { code: 4 });
+    await site.twinlog("users disable cat");
+    await assert.rejects(site.connect(port, "c3", cat), { code: 4 });
+  });
+
+  test("a device has its own topics, and no others", async () => {
+    const watcher = await site.connect(port, "watcher");
+    await watcher.subscribeAsync("#", { qos: 1 });
+    /** @type {[string, (device: import("mqtt").MqttClient) => unknown][]} */
+    const forbidden = [
+      ["b2", (device) => device.publish("own/b1/x", "no")],
+      ["b1.x", (device) => device.publish("own/b1.x", "no")],
+      ["b3", (device) => device.subscribe("own/+/x")],
+      ["*", (device) => device.subscribe("own/*/x")],
+    ];
+    for (const [clientId, act] of forbidden) {
+      const device = await site.connect(port, clientId, { username: "bob" });
+      act(device);
+      await until(
+        () => !device.connected,
+        () => `${act} was allowed`,
+      );
+    }
+    const device = await site.connect(port, "b1", { username: "bob" });
+    await device.subscribeAsync(["own/b1/+", "v1.2/+"], { qos: 1 });
+    await device.publishAsync("own/b1/x", "yes", { qos: 1 });
+    await until(() => device.received.length > 0 && watcher.received.length > 0);
+    assert.deepEqual([device.received, watcher.received], [["own/b1/x yes"], ["own/b1/x yes"]]);
+  });
+});

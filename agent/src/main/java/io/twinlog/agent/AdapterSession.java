@@ -1,0 +1,290 @@
+package io.twinlog.agent;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.LineBasedFrameDecoder;
+import io.netty.handler.codec.TooLongFrameException;
+import io.twinlog.broker.Broker;
+import io.twinlog.broker.Connection;
+import io.twinlog.broker.ConnectionListener;
+import io.twinlog.broker.Denied;
+import io.twinlog.broker.Resumption;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.Failure;
+import io.twinlog.server.json.Input;
+import io.twinlog.server.json.Json;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One adapter's socket, and the connections that were admitted through it. They are released when it closes. All on the agent's thread. */
+final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final Logger LOG = LoggerFactory.getLogger(AdapterSession.class);
+    private static final int MOST_LINE_BYTES = 1 << 20;
+
+    /** Past this, the socket is not read until some have been answered. */
+    private static final int MOST_OPEN_REQUESTS = 8192;
+
+    /** An adapter that leaves more unread is cut off. */
+    private static final int MOST_UNREAD_BYTES = 256 << 20;
+
+    private final Channel channel;
+    private final Broker broker;
+    private final TicketKey ticketKey;
+    private final OpenConnections everyones;
+    private final LineWriter out;
+    private final Map<String, Device> devices = new HashMap<>();
+    private int openRequests;
+    private boolean inputHasEnded;
+
+    private AdapterSession(Channel channel, Broker broker, TicketKey ticketKey, OpenConnections everyones) {
+        this.channel = channel;
+        this.broker = broker;
+        this.ticketKey = ticketKey;
+        this.everyones = everyones;
+        this.out = new LineWriter(channel);
+    }
+
+    static void serve(Channel channel, Broker broker, TicketKey ticketKey, OpenConnections everyones) {
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(0, MOST_UNREAD_BYTES));
+        channel.pipeline()
+                .addLast(
+                        new LineBasedFrameDecoder(MOST_LINE_BYTES, true, true),
+                        new AdapterSession(channel, broker, ticketKey, everyones));
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf line) {
+        if (!line.isReadable()) {
+            return;
+        } else if (++openRequests == MOST_OPEN_REQUESTS) {
+            channel.config().setAutoRead(false);
+        }
+        JsonNode id = NullNode.instance;
+        try {
+            Input request = Json.parse(ByteBufUtil.getBytes(line));
+            id = Messages.idOf(request);
+            serve(id, Messages.callOf(request));
+        } catch (Failure bad) {
+            answer(id, Messages.error("bad_request", null, bad.getMessage()));
+        }
+    }
+
+    private void serve(JsonNode id, Messages.Call call) {
+        switch (call) {
+            case Messages.Admit(var request) ->
+                withDevice(id, device -> device.answerWith(broker.admit(request, device), id));
+            case Messages.Resume(String ticket) -> withDevice(id, device -> device.resume(ticket, id));
+            case Messages.Release(String connection) -> release(id, connection);
+        }
+    }
+
+    /** The key comes first, so that nobody is displaced by a connection that then cannot have a ticket. */
+    private void withDevice(JsonNode id, Consumer<Device> action) {
+        CompletableFuture<Tickets> tickets = ticketKey.tickets();
+        if (tickets.state() == CompletableFuture.State.SUCCESS) {
+            action.accept(new Device(tickets.resultNow()));
+        } else {
+            when(tickets, known -> action.accept(new Device(known)), error -> refuse(id, error));
+        }
+    }
+
+    private void release(JsonNode id, String connection) {
+        Device device = devices.get(connection);
+        if (device == null) {
+            answer(id, json -> json.writeBooleanField("released", false));
+        } else {
+            when(
+                    device.release(true),
+                    _ -> answer(id, json -> json.writeBooleanField("released", true)),
+                    error -> refuse(id, error));
+        }
+    }
+
+    private <T> void when(CompletableFuture<T> outcome, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        var _ = outcome.whenComplete((value, error) -> onThread(() -> {
+            if (error == null) {
+                onSuccess.accept(value);
+            } else {
+                onFailure.accept(TwinlogException.unwrap(error));
+            }
+        }));
+    }
+
+    private void onThread(Runnable task) {
+        if (!channel.eventLoop().isShuttingDown()) {
+            channel.eventLoop().execute(task);
+        }
+    }
+
+    private void refuse(JsonNode id, Throwable error) {
+        if (error instanceof Denied denied) {
+            answer(id, Messages.error("denied", Json.label(denied.reason()), denied.getMessage()));
+        } else {
+            broker.noteUnavailable(error);
+            answer(id, Messages.error("unavailable", null, error.getMessage()));
+        }
+    }
+
+    private void answer(JsonNode id, Json.Output fields) {
+        out.write(Messages.answer(id, fields));
+        if (--openRequests == MOST_OPEN_REQUESTS / 2) {
+            channel.config().setAutoRead(true);
+        }
+        closeIfDone();
+    }
+
+    private void closeIfDone() {
+        if (inputHasEnded && openRequests == 0) {
+            out.flush().addListener(ChannelFutureListener.CLOSE);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputHasEnded = true;
+            closeIfDone();
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (channel.isActive() && !channel.isWritable()) {
+            LOG.warn("An adapter has left {} MiB unread, so its socket is closed", MOST_UNREAD_BYTES >> 20);
+            var _ = channel.close();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        for (Device device : List.copyOf(devices.values())) {
+            var _ = device.release(false);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        if (error instanceof TooLongFrameException) {
+            out.write(Messages.answer(
+                    NullNode.instance,
+                    Messages.error("bad_request", null, "a line may have " + MOST_LINE_BYTES + " bytes")));
+            return;
+        } else if (!(error instanceof IOException)) {
+            LOG.error("An adapter's socket is closed after an error", error);
+        }
+        var _ = channel.close();
+    }
+
+    /** One admission or resumption, from its request to its release. */
+    private final class Device implements ConnectionListener, OpenConnections.Holder {
+        private final Tickets tickets;
+        /** Completes on the agent's thread once the adapter has its answer, so that no event comes first. Null if it was refused. */
+        private final CompletableFuture<@Nullable Connection> answered = new CompletableFuture<>();
+
+        private boolean isClosed;
+
+        Device(Tickets tickets) {
+            this.tickets = tickets;
+        }
+
+        void resume(String ticket, JsonNode id) {
+            Resumption earlier = tickets.redeem(ticket).orElse(null);
+            if (earlier == null) {
+                answer(
+                        id,
+                        Messages.error(
+                                "denied",
+                                "bad_ticket",
+                                "this broker's agent did not issue the ticket in this cluster"));
+                return;
+            }
+            String connection = earlier.standing().connection();
+            when(
+                    everyones.take(connection, this).thenCompose(_ -> broker.resume(earlier, this)),
+                    resumed -> accept(resumed, id),
+                    error -> {
+                        everyones.forget(connection, this);
+                        answered.complete(null);
+                        refuse(id, error);
+                    });
+        }
+
+        void answerWith(CompletableFuture<Connection> admission, JsonNode id) {
+            when(
+                    admission,
+                    admitted -> {
+                        var _ = everyones.take(admitted.id(), this);
+                        accept(admitted, id);
+                    },
+                    error -> refuse(id, error));
+        }
+
+        private void accept(Connection connection, JsonNode id) {
+            devices.put(connection.id(), this);
+            answer(id, Messages.admitted(connection, tickets.issue(connection.resumption())));
+            answered.complete(connection);
+            if (!channel.isActive()) {
+                var _ = release(false);
+            }
+        }
+
+        /** @param isCutOff whether the adapter has said so. Otherwise the device may still be connected, and a kick must outlast this */
+        CompletableFuture<?> release(boolean isCutOff) {
+            Connection connection = answered.resultNow();
+            if (connection == null) {
+                return answered;
+            }
+            isClosed = true;
+            devices.remove(connection.id(), this);
+            if (isCutOff) {
+                connection.confirmClosed();
+            }
+            return everyones.release(connection).whenComplete((_, _) -> everyones.forget(connection.id(), this));
+        }
+
+        @Override
+        public CompletableFuture<?> giveUp() {
+            return answered.thenCompose(_ -> release(false));
+        }
+
+        @Override
+        public void onClose(Why why) {
+            tell(connection -> {
+                isClosed = true;
+                out.write(Messages.close(connection, why));
+            });
+        }
+
+        @Override
+        public void onChanged() {
+            tell(connection -> out.write(Messages.changed(connection, tickets.issue(connection.resumption()))));
+        }
+
+        private void tell(Consumer<Connection> event) {
+            onThread(() -> {
+                var _ = answered.thenAccept(connection -> {
+                    if (connection != null && !isClosed) {
+                        event.accept(connection);
+                    }
+                });
+            });
+        }
+    }
+}

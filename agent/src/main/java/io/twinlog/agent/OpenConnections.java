@@ -1,0 +1,40 @@
+package io.twinlog.agent;
+
+import io.twinlog.broker.Connection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Lets one admission or resumption at a time use a connection's ID. An adapter that reconnects resumes what the agent may still
+ * hold or be releasing, and that release would delete the new row.
+ */
+final class OpenConnections {
+    /** One user of an ID. */
+    interface Holder {
+        /** Asks it to release the connection. Completes once Twinlog has forgotten it. */
+        CompletableFuture<?> giveUp();
+    }
+
+    private final Map<String, Holder> holders = new ConcurrentHashMap<>();
+    private volatile boolean keepsAll;
+
+    /** Completes once no earlier holder is left. */
+    CompletableFuture<?> take(String id, Holder holder) {
+        Holder earlier = holders.put(id, holder);
+        return earlier == null ? CompletableFuture.completedFuture(true) : earlier.giveUp();
+    }
+
+    void forget(String id, Holder holder) {
+        holders.remove(id, holder);
+    }
+
+    /** Never completes once the agent is stopping. */
+    CompletableFuture<?> release(Connection connection) {
+        return keepsAll ? new CompletableFuture<>() : connection.release();
+    }
+
+    void keepAll() {
+        keepsAll = true;
+    }
+}

@@ -1,0 +1,120 @@
+package io.twinlog.agent;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.RemovalCause;
+import io.twinlog.broker.Login;
+import io.twinlog.broker.Logins;
+import io.twinlog.broker.policy.Rights;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers RabbitMQ's four questions. Only a login waits for Twinlog: the rights of users that were asked about are kept current. */
+public final class RabbitMqRules {
+    private static final String ALLOW = "allow";
+    private static final String DENY = "deny";
+
+    /** RabbitMQ never frees the name of a tag, so it gets only the roles that mean something to it. */
+    private static final List<String> TAGS =
+            List.of("administrator", "monitoring", "policymaker", "management", "impersonator");
+
+    /** RabbitMQ does not say when a user has left. */
+    private static final int MOST_FOLLOWED_USERS = 250_000;
+
+    private final Logins logins;
+    private final Set<String> vhosts;
+    private final String exchange;
+    private final Cache<String, Login> followed;
+
+    /**
+     * @param vhosts those that every user may use. Each may also use the one that has its tenant's name
+     * @param exchange the one whose routing keys are topics
+     */
+    public RabbitMqRules(Logins logins, Set<String> vhosts, String exchange) {
+        this.logins = logins;
+        this.vhosts = vhosts;
+        this.exchange = exchange;
+        followed = Caffeine.newBuilder()
+                .maximumSize(MOST_FOLLOWED_USERS)
+                .removalListener((@Nullable String user, @Nullable Login login, RemovalCause cause) ->
+                        logins.end(Objects.requireNonNull(login)))
+                .build();
+    }
+
+    CompletableFuture<String> user(Form form) {
+        String user = form.text("username");
+        if (!form.has("password")) {
+            return CompletableFuture.completedFuture(DENY);
+        }
+        Login login = logins.open(user, form.bytes("password"), form.optional("client_id"), () -> {});
+        return login.verdict()
+                .thenApply(verdict -> verdict != Login.Verdict.ACCEPTED
+                        ? DENY
+                        : Stream.concat(
+                                        Stream.of(ALLOW),
+                                        TAGS.stream().filter(login.rights().roles()::contains))
+                                .collect(Collectors.joining(" ")))
+                .whenComplete((_, _) -> logins.end(login));
+    }
+
+    CompletableFuture<String> vhost(Form form) {
+        return judge(form, form.optional("client_id"), _ -> true);
+    }
+
+    /** A user with rules for topics gets only what MQTT needs, since any other queue or exchange would be a way round them. */
+    CompletableFuture<String> resource(Form form) {
+        String client = form.optional("client_id");
+        String name = form.text("name");
+        boolean servesMqtt = form.text("resource").equals("queue")
+                ? client != null && queuesOf(client).contains(name)
+                : name.equals(exchange) && !form.text("permission").equals("configure");
+        return judge(form, client, rights -> servesMqtt || hasNoRules(rights));
+    }
+
+    CompletableFuture<String> topic(Form form) {
+        String key = form.text("routing_key");
+        boolean publishes = form.text("permission").equals("write");
+        return judge(
+                form,
+                form.optional("variable_map.client_id"),
+                rights -> RoutingKeys.include(publishes ? rights.publish() : rights.subscribe(), key));
+    }
+
+    private static List<String> queuesOf(String client) {
+        return List.of(
+                "mqtt-subscription-" + client + "qos0", "mqtt-subscription-" + client + "qos1", "mqtt-will-" + client);
+    }
+
+    private static boolean hasNoRules(Rights rights) {
+        return rights.publish().equals(Rights.Topics.ALL) && rights.subscribe().equals(Rights.Topics.ALL);
+    }
+
+    private CompletableFuture<String> judge(Form form, @Nullable String client, Predicate<Rights> allows) {
+        String vhost = form.text("vhost");
+        Login login = follow(form.text("username"));
+        return login.verdict().thenApply(_ -> {
+            // A dot in an ID adds a level here, and so could reach into another client's topics, as a slash would
+            // elsewhere.
+            Rights rights = login.rightsAs(client == null ? null : client.replace('.', '/'));
+            boolean mayEnter = login.roles().isPresent() && (vhosts.contains(vhost) || vhost.equals(rights.tenant()));
+            return mayEnter && allows.test(rights) ? ALLOW : DENY;
+        });
+    }
+
+    private Login follow(String user) {
+        return followed.asMap()
+                .compute(
+                        user,
+                        (_, known) -> known != null
+                                        && (!known.verdict().isDone()
+                                                || known.roles().isPresent())
+                                ? known
+                                : logins.follow(user, () -> {}));
+    }
+}

@@ -1,0 +1,126 @@
+package io.twinlog.agent;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.twinlog.broker.Resumption;
+import io.twinlog.protocol.Version;
+import io.twinlog.registry.Claimant;
+import io.twinlog.registry.Standing;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInput;
+import java.io.DataInputStream;
+import java.io.DataOutput;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/** A ticket is a {@link Resumption} and its HMAC, whose key depends on the cluster and the broker. For one thread. */
+final class Tickets {
+    private static final String ALGORITHM = "HmacSHA256";
+    private static final int MAC_BYTES = 32;
+
+    /** A later release must go on reading this form, since agents are upgraded under connected devices. */
+    private static final byte FORM = 1;
+
+    private final Mac mac;
+
+    Tickets(byte[] secret, long clusterId, String broker) {
+        try {
+            mac = Mac.getInstance(ALGORITHM);
+            mac.init(new SecretKeySpec(secret, ALGORITHM));
+            mac.init(new SecretKeySpec(mac.doFinal((clusterId + ":" + broker).getBytes(UTF_8)), ALGORITHM));
+        } catch (GeneralSecurityException impossible) {
+            throw new IllegalStateException(impossible);
+        }
+    }
+
+    String issue(Resumption resumption) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream(256);
+        try {
+            write(resumption, new DataOutputStream(bytes));
+        } catch (IOException tooLong) {
+            throw new UncheckedIOException(tooLong);
+        }
+        bytes.writeBytes(mac.doFinal(bytes.toByteArray()));
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.toByteArray());
+    }
+
+    /** Empty unless {@link #issue} made exactly this text, with the same key. */
+    Optional<Resumption> redeem(String ticket) {
+        try {
+            byte[] bytes = Base64.getUrlDecoder().decode(ticket);
+            int length = bytes.length - MAC_BYTES;
+            boolean isGenuine = length > 0
+                    && bytes[0] == FORM
+                    && MessageDigest.isEqual(
+                            mac.doFinal(Arrays.copyOf(bytes, length)), Arrays.copyOfRange(bytes, length, bytes.length))
+                    && Base64.getUrlEncoder()
+                            .withoutPadding()
+                            .encodeToString(bytes)
+                            .equals(ticket);
+            return isGenuine
+                    ? Optional.of(read(new DataInputStream(new ByteArrayInputStream(bytes, 1, length - 1))))
+                    : Optional.empty();
+        } catch (IllegalArgumentException | IOException malformed) {
+            return Optional.empty();
+        }
+    }
+
+    private static void write(Resumption resumption, DataOutput out) throws IOException {
+        Standing standing = resumption.standing();
+        out.writeByte(FORM);
+        out.write(standing.admittedAt().toBytes());
+        out.writeUTF(standing.clientId());
+        out.writeUTF(standing.connection());
+        out.writeBoolean(standing.wantedAFreeId());
+        out.writeUTF(resumption.user());
+        out.writeBoolean(Objects.requireNonNull(standing.claimant()).isEntitled());
+        out.writeInt(resumption.roles().size());
+        for (String role : resumption.roles()) {
+            out.writeUTF(role);
+        }
+        writeOptional(resumption.tenant(), out);
+        writeOptional(resumption.address(), out);
+        out.writeLong(resumption.connectedAt());
+        out.writeUTF(resumption.hashFingerprint());
+    }
+
+    private static Resumption read(DataInput in) throws IOException {
+        byte[] admittedAt = new byte[Version.BYTES];
+        in.readFully(admittedAt);
+        Standing standing = new Standing(
+                in.readUTF(),
+                in.readUTF(),
+                Version.fromBytes(admittedAt),
+                in.readBoolean(),
+                new Claimant(in.readUTF(), in.readBoolean()));
+        Set<String> roles = new HashSet<>();
+        for (int left = in.readInt(); left > 0; left--) {
+            roles.add(in.readUTF());
+        }
+        return new Resumption(standing, roles, readOptional(in), readOptional(in), in.readLong(), in.readUTF());
+    }
+
+    private static void writeOptional(@Nullable String text, DataOutput out) throws IOException {
+        out.writeBoolean(text != null);
+        if (text != null) {
+            out.writeUTF(text);
+        }
+    }
+
+    private static @Nullable String readOptional(DataInput in) throws IOException {
+        return in.readBoolean() ? in.readUTF() : null;
+    }
+}

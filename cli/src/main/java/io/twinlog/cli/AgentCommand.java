@@ -1,0 +1,122 @@
+package io.twinlog.cli;
+
+import io.twinlog.agent.Agent;
+import io.twinlog.agent.RabbitMqRules;
+import io.twinlog.broker.Broker;
+import io.twinlog.broker.BrokerTables;
+import io.twinlog.client.socket.Addresses;
+import io.twinlog.command.ClientOptions;
+import io.twinlog.protocol.Limits;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        description = {
+            "Give a broker in any language its users, permissions and client IDs.",
+            "It runs in the foreground beside the broker. Devices stay connected while it restarts."
+        })
+final class AgentCommand implements Callable<Integer> {
+    @Mixin
+    ClientOptions client = new ClientOptions();
+
+    @Option(
+            names = "--broker",
+            required = true,
+            paramLabel = "NAME",
+            description = "The broker's name. Give each its own.")
+    String name = "";
+
+    @Option(
+            names = "--socket",
+            paramLabel = "PATH",
+            description = "The Unix socket for the broker's adapter. Only its owner can open it.")
+    @Nullable
+    Path socket;
+
+    @Option(
+            names = "--http",
+            paramLabel = "HOST:PORT",
+            description = "Answer RabbitMQ's HTTP authentication back end, on loopback.")
+    @Nullable
+    String http;
+
+    // It lets RabbitMQ ask from another container. It is off because passwords then cross a network in the clear, and
+    // anybody
+    // there can guess them. Turn it on only for a network that the two have to themselves. See journal/agent.md.
+    @Option(names = "--insecure", description = "Allow --http on another address, with no TLS and no credentials.")
+    boolean insecure;
+
+    @Option(
+            names = "--vhosts",
+            paramLabel = "NAME",
+            split = ",",
+            defaultValue = "/",
+            description = "RabbitMQ's virtual hosts that every user may use. Default: /.")
+    List<String> vhosts = List.of();
+
+    @Option(
+            names = "--exchange",
+            paramLabel = "NAME",
+            description = "RabbitMQ's mqtt.exchange. Default: ${DEFAULT-VALUE}.")
+    String exchange = "amq.topic";
+
+    @Option(
+            names = "--tables",
+            paramLabel = "NAME",
+            description = "What the tables' names start with. Default: ${DEFAULT-VALUE}.")
+    String tables = BrokerTables.DEFAULT;
+
+    @Option(
+            names = "--ttl-ms",
+            paramLabel = "N",
+            description = "How long a dead agent's client IDs stay taken. Default: ${DEFAULT-VALUE}.")
+    int ttlMs = 3000;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (socket == null && http == null) {
+            throw new IllegalArgumentException("give --socket, --http or both");
+        } else if (name.isEmpty()) {
+            throw new IllegalArgumentException("--broker is empty");
+        } else if (ttlMs < Limits.LEASE_MIN_TTL_MS || ttlMs > Limits.LEASE_MAX_TTL_MS) {
+            throw new IllegalArgumentException(
+                    "--ttl-ms must be from " + Limits.LEASE_MIN_TTL_MS + " to " + Limits.LEASE_MAX_TTL_MS);
+        }
+        InetSocketAddress forRabbitMq = http == null ? null : httpAddress(http);
+        Broker broker = Broker.of(name, client.addresses(), client::optionsFor)
+                .tables(tables)
+                .ttl(Duration.ofMillis(ttlMs))
+                .open();
+        Agent agent = new Agent(broker, tables);
+        Runtime.getRuntime().addShutdownHook(new Thread(agent::close));
+        if (forRabbitMq != null) {
+            agent.serveRabbitMq(forRabbitMq, new RabbitMqRules(broker.logins(), Set.copyOf(vhosts), exchange));
+        }
+        if (socket != null) {
+            agent.serveAdapters(socket);
+        }
+        Thread.currentThread().join();
+        return ExitCodes.OK;
+    }
+
+    private InetSocketAddress httpAddress(String text) throws IOException {
+        InetSocketAddress named = Addresses.parse(text);
+        InetAddress host = InetAddress.getByName(named.getHostString());
+        if (!host.isLoopbackAddress() && !insecure) {
+            throw new IllegalArgumentException(
+                    "--http " + text + " is not on loopback, so passwords would cross the network in the clear."
+                            + " Run the agent beside RabbitMQ, or give --insecure");
+        }
+        return new InetSocketAddress(host, named.getPort());
+    }
+}

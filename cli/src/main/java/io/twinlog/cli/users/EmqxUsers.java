@@ -1,0 +1,135 @@
+package io.twinlog.cli.users;
+
+import static io.twinlog.cli.users.JsonUsers.textOrEmpty;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.server.json.Input;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVException;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+
+/** The CSV and JSON files of EMQX 5's built-in database, and the JSON that {@code emqx_ctl data export} writes in 4.3 and 4.4. */
+public final class EmqxUsers {
+    private static final Pattern PBKDF2 = Pattern.compile("pbkdf2-(md5|sha1|sha224|sha256|sha384|sha512):([1-9]\\d*)");
+    private static final int OLD_SALT_DIGITS = 8;
+
+    private final String algorithm;
+
+    /** @param algorithm empty, {@code plain} or {@code pbkdf2-DIGEST:ROUNDS}. EMQX has it in its settings, not in these files */
+    public EmqxUsers(String algorithm) {
+        if (!algorithm.isEmpty()
+                && !algorithm.equals("plain")
+                && !PBKDF2.matcher(algorithm).matches()) {
+            throw ErrorCode.BAD_REQUEST.failure(
+                    "--hash takes plain, or a digest and rounds such as pbkdf2-sha256:4096");
+        }
+        this.algorithm = algorithm;
+    }
+
+    public void read(UserFile file, String firstLine) throws IOException {
+        if (firstLine.startsWith("[") || firstLine.startsWith("{")) {
+            JsonUsers.read(
+                    file,
+                    Map.of("", this::user, "/auth_mnesia", this::userOfVersion4),
+                    "an array of EMQX's users, or an export of EMQX 4 with \"auth_mnesia\"");
+        } else if (firstLine.contains("user_id")) {
+            readCsv(file);
+        } else {
+            throw ErrorCode.BAD_REQUEST.failure(
+                    "expected JSON, or CSV whose header has user_id. The .tar.gz of emqx ctl data export cannot be read");
+        }
+    }
+
+    private void readCsv(UserFile file) throws IOException {
+        try {
+            CSVParser parser = CSVFormat.DEFAULT
+                    .builder()
+                    .setIgnoreSurroundingSpaces(true)
+                    .get()
+                    .parse(file.text());
+            List<String> header = parser.iterator().next().toList();
+            for (CSVRecord cells : parser) {
+                if (cells.size() > 1 || !cells.get(0).isEmpty()) {
+                    file.add("line " + parser.getCurrentLineNumber(), () -> user(object(header, cells)));
+                }
+            }
+        } catch (UncheckedIOException e) {
+            throw e.getCause() instanceof CSVException malformed
+                    ? ErrorCode.BAD_REQUEST.failure("bad quoting: " + malformed.getMessage())
+                    : e;
+        }
+    }
+
+    private static Input object(List<String> header, CSVRecord cells) {
+        if (cells.size() != header.size()) {
+            throw ErrorCode.BAD_REQUEST.failure(
+                    "the header has " + header.size() + " cells, and this row " + cells.size());
+        }
+        ObjectNode object = JsonNodeFactory.instance.objectNode();
+        for (int i = 0; i < header.size(); i++) {
+            object.put(header.get(i), cells.get(i));
+        }
+        return Input.root(object);
+    }
+
+    private ImportedUser user(Input user) {
+        boolean isPlain = user.optional("password_hash") == null && user.optional("password") != null;
+        String secret = user.field(isPlain ? "password" : "password_hash").text();
+        if (secret.isEmpty()) {
+            throw user.bad("the password is missing");
+        }
+        boolean isSuperuser =
+                user.optional("is_superuser", flag -> flag.node().asText().equals("true"), false);
+        String namespace = textOrEmpty(user, "namespace");
+        return new ImportedUser(
+                user.field("user_id").text(),
+                isPlain ? Hashes.ofPassword(secret) : hash(secret, textOrEmpty(user, "salt")),
+                isSuperuser ? List.of("superuser") : List.of(),
+                namespace.isEmpty() ? null : namespace,
+                true);
+    }
+
+    private String hash(String hash, String saltText) {
+        // The salt looks like hexadecimal, but EMQX hashes it as text.
+        String salt = HexFormat.of().formatHex(ImportedUser.utf8(saltText, "the salt"));
+        Matcher pbkdf2 = PBKDF2.matcher(algorithm);
+        if (pbkdf2.matches()) {
+            return Hashes.ofPbkdf2(pbkdf2.group(1), pbkdf2.group(2), salt, hash);
+        } else if (algorithm.equals("plain")) {
+            if (!salt.isEmpty()) {
+                throw ErrorCode.BAD_REQUEST.failure("a plain password has no salt");
+            }
+            return Hashes.ofPassword(hash);
+        } else if (hash.startsWith("$")) {
+            return Hashes.of(hash);
+        }
+        // The file does not say on which side the salt goes, so both are stored. No password fits the wrong one.
+        String saltFirst = Hashes.of(Hashes.digestOf(hash), salt, "", hash);
+        return salt.isEmpty() ? saltFirst : saltFirst + "," + Hashes.of(Hashes.digestOf(hash), "", salt, hash);
+    }
+
+    /** Its password is the Base64 of four bytes of salt and a digest in hexadecimal. */
+    private ImportedUser userOfVersion4(Input user) {
+        if (!user.field("type").text().equals("username")) {
+            throw user.bad("this entry logs in by its client ID, and Twinlog needs a user's name");
+        } else if (!algorithm.isEmpty()) {
+            throw user.bad("--hash does not apply to an export of EMQX 4");
+        }
+        String salted = Hashes.hexOfBase64(user.field("password").text());
+        int saltEnd = Math.min(OLD_SALT_DIGITS, salted.length());
+        String hash = new String(HexFormat.of().parseHex(salted.substring(saltEnd)), ISO_8859_1);
+        return new ImportedUser(
+                user.field("login").text(), Hashes.of(Hashes.digestOf(hash), salted.substring(0, saltEnd), "", hash));
+    }
+}
