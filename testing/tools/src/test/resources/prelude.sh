@@ -20,6 +20,9 @@ twinlog() {
 ./build() { [ -x "$ROOT/build" ]; }
 scripts/compare() { [ -x "$ROOT/scripts/compare" ]; }
 micromamba() { :; }
+deploy/image/build() { [ -x "$ROOT/deploy/image/build" ]; }
+helm() { [ -f "$ROOT/$3/Chart.yaml" ]; }
+kubectl() { :; }
 
 curl() { PATH=$real_path command curl --silent --show-error --fail-with-body --noproxy '*' "$@"; }
 cat() { PATH=$real_path command cat "$@"; }
