@@ -157,9 +157,12 @@ final class Attempt {
         } else if (client.hotRows.contains(row, client.timing) && canWait(reads)) {
             return turn != null ? readHotRow(writes, read) : awaitTurn(row, writes, read);
         }
-        // A client's only open transaction starts with a current read, since its caller has probably just written. That
-        // read makes the node catch up, so later ones can be stale.
-        boolean stale = hasAskedNode || (mode == Mode.STALE && client.transactions.count() > 1);
+        // A client's only caller starts with a current read, since it has probably just written. That read costs a
+        // round
+        // of the log, and makes the node catch up, so later ones can be stale.
+        boolean stale = hasAskedNode
+                || (mode == Mode.STALE
+                        && client.concurrency.hasManyCallers(client.transactions.count(), client.timing.now()));
         hasAskedNode = true;
         CompletableFuture<Result> answer = calls.promise();
         Command command = new Command.Read(read.statement().inline(), read.arguments(), stale);

@@ -22,6 +22,7 @@ final class Client {
     final OpenTransactions transactions;
     final Pieces pieces = new Pieces();
     final HotRows hotRows = new HotRows();
+    final Concurrency concurrency = new Concurrency();
     final RowTurns rowTurns;
     final LongTurns longTurns;
 
