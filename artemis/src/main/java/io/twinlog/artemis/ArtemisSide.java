@@ -6,6 +6,8 @@ import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectPayload;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.util.ReferenceCountUtil;
+import io.twinlog.broker.Login;
+import io.twinlog.broker.policy.Rights;
 import java.lang.invoke.VarHandle;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -98,12 +100,29 @@ final class ArtemisSide {
     }
 
     /** The CONNACK with which the broker would turn this client away, if it would. */
-    CompletableFuture<Optional<MqttMessage>> objection(MqttConnectPayload client, boolean speaksMqtt5) {
-        Vetting vetting = new Vetting(server, limits, manager, connection, connection.getSession());
+    CompletableFuture<Optional<MqttMessage>> objection(Login login, MqttConnectPayload client, boolean speaksMqtt5) {
+        Vetting vetting = new Vetting(server, limits, manager, connection, connection.getSession(), login);
         var objection =
                 CompletableFuture.supplyAsync(() -> vetting.objection(client, speaksMqtt5), server.getThreadPool());
         validation = objection;
         return objection;
+    }
+
+    /**
+     * Takes from the ID's stored session all that this connection must not resume. No other connection may be using it.
+     *
+     * @param isStale whether a clean start on another broker has ended it
+     */
+    CompletableFuture<?> prepareSession(String clientId, Login login, boolean isStale) {
+        Optional<StoredSession> stored = StoredSession.of(server, clientId)
+                .filter(any -> isStale || !login.rights().subscribe().equals(Rights.Topics.ALL));
+        if (stored.isEmpty()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        CompletableFuture<?> prepared = BrokerTask.start(
+                server, isStale ? stored.get()::discard : () -> stored.get().endForbiddenSubscriptions(login));
+        validation = prepared;
+        return prepared;
     }
 
     /** @param idIsAssigned whether to tell the client its ID */

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.Logins;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
@@ -34,13 +37,15 @@ final class ConnectionLogins {
     private final Logins logins;
     private final BlockingLogins blocking;
     private final SecurityCaches caches;
+    private final Consumer<Login> onNewRights;
     private final Cache<RemotingConnection, Login> ofMqtt =
             Caffeine.newBuilder().weakKeys().build();
     /** Each connection keeps its own alive, as a listener. */
     private final Cache<RemotingConnection, Tracked> ofOtherProtocols =
             Caffeine.newBuilder().weakKeys().weakValues().build();
 
-    ConnectionLogins(Logins logins, SecurityCaches caches) {
+    ConnectionLogins(Logins logins, SecurityCaches caches, Consumer<Login> onNewRights) {
+        this.onNewRights = onNewRights;
         this.logins = logins;
         this.blocking = new BlockingLogins(logins);
         this.caches = caches;
@@ -62,6 +67,9 @@ final class ConnectionLogins {
     Optional<Set<String>> roles(String user, String password, @Nullable RemotingConnection connection)
             throws TimeoutException {
         Login mqtt = connection == null ? null : ofMqtt.getIfPresent(connection);
+        if (mqtt != null && mqtt.isExternal()) {
+            return Optional.empty();
+        }
         boolean isChecked = mqtt != null || (connection != null && ofOtherProtocols.getIfPresent(connection) != null);
         Optional<Set<String>> inUse = isChecked ? logins.rolesInUse(user, password) : Optional.empty();
         try {
@@ -70,6 +78,13 @@ final class ConnectionLogins {
             // A will may be due long after its connection has closed.
             return Optional.of(Optional.ofNullable(mqtt).flatMap(Login::roles).orElseThrow(() -> outage));
         }
+    }
+
+    /** The login that a session of this user goes by. */
+    Optional<Login> loginOf(RemotingConnection connection, @Nullable String user) {
+        return Optional.ofNullable(ofMqtt.getIfPresent(connection))
+                .or(() -> Optional.ofNullable(ofOtherProtocols.getIfPresent(connection))
+                        .flatMap(tracked -> tracked.loginOf(user)));
     }
 
     void beforeSession(RemotingConnection connection, @Nullable String user) throws ActiveMQSecurityException {
@@ -108,7 +123,7 @@ final class ConnectionLogins {
     }
 
     /** A connection of another protocol than MQTT. One of CORE may have sessions of several users. */
-    private final class Tracked {
+    private final class Tracked implements Login.Listener {
         private final RemotingConnection connection;
         private final Map<List<String>, Login> own = new HashMap<>(2);
         private final Map<List<String>, Login> dormant = new HashMap<>(2);
@@ -132,7 +147,7 @@ final class ConnectionLogins {
                     dormant.computeIfAbsent(
                             keyOf(given),
                             first -> logins.openDormant(
-                                    given.user(), given.password().getBytes(UTF_8), this::close));
+                                    given.user(), given.password().getBytes(UTF_8), this));
                 }
             }
         }
@@ -142,7 +157,7 @@ final class ConnectionLogins {
             if (known != null && !hasFailed(known)) {
                 return known;
             }
-            Login login = logins.open(given.user(), given.password().getBytes(UTF_8), null, this::close);
+            Login login = logins.open(given.user(), given.password().getBytes(UTF_8), null, this);
             own.put(keyOf(given), login);
             var unused = login.verdict().whenComplete((verdict, error) -> {
                 if (verdict != Login.Verdict.ACCEPTED) {
@@ -160,11 +175,26 @@ final class ConnectionLogins {
             boolean hasLogin =
                     own.values().stream().anyMatch(login -> login.roles().isPresent());
             if (!closed && !hasLogin && !hasOtherUser) {
-                close();
+                onRevoked();
             }
         }
 
-        private void close() {
+        /** One that a row has accepted comes first. */
+        synchronized Optional<Login> loginOf(@Nullable String user) {
+            return Stream.concat(dormant.entrySet().stream(), own.entrySet().stream())
+                    .filter(entry -> entry.getKey().get(0).equals(user))
+                    .map(Map.Entry::getValue)
+                    .min(Comparator.comparing(login -> login.roles().isEmpty()));
+        }
+
+        @Override
+        public synchronized void onChanged() {
+            own.values().forEach(onNewRights);
+            dormant.values().forEach(onNewRights);
+        }
+
+        @Override
+        public void onRevoked() {
             var unused = CompletableFuture.runAsync(() -> connection.fail(
                     new ActiveMQSecurityException("its user no longer has this password or these roles")));
         }

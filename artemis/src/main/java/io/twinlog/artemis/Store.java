@@ -1,26 +1,41 @@
 package io.twinlog.artemis;
 
 import io.twinlog.broker.Broker;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.jspecify.annotations.Nullable;
 
 /** What the plugin keeps while its broker runs. It begins anew with each start, since a stop may drop the tasks that give places back. */
 final class Store implements AutoCloseable {
     final Broker broker;
     final ConnectionLogins connectionLogins;
+    final SessionRules sessions;
+    final @Nullable SharedQueues queues;
     final LocalIds ids = new LocalIds();
     final BacklogRoom backlogs = new BacklogRoom();
     final Intake intake = new Intake(System::nanoTime);
 
     private final Settings settings;
 
-    Store(Settings settings, String name, SecurityCaches caches) {
+    Store(Settings settings, ActiveMQServer server) {
+        String name = settings.broker().orElse(server.getConfiguration().getName());
+        SecurityCaches caches = new SecurityCaches(server);
         this.settings = settings;
         this.broker = Broker.of(name, settings.addresses(), settings::client)
                 .tables(settings.tables())
                 .ttl(settings.ttl())
                 .onNewUsers(caches::forget)
+                .leavesUnknownUsers(settings.otherUsers())
                 .open();
-        this.connectionLogins = new ConnectionLogins(broker.logins(), caches);
+        this.queues = settings.queues().isEmpty() ? null : new SharedQueues(server, broker, settings.queues());
+        this.sessions = new SessionRules(server, queues);
+        this.connectionLogins = new ConnectionLogins(broker.logins(), caches, sessions::onNewRights);
+    }
+
+    /** The broker has loaded its own queues. */
+    void onActive() {
+        Optional.ofNullable(queues).ifPresent(SharedQueues::onActive);
     }
 
     boolean hasTables(String name) {
@@ -34,6 +49,7 @@ final class Store implements AutoCloseable {
 
     @Override
     public void close() {
+        Optional.ofNullable(queues).ifPresent(SharedQueues::close);
         broker.close();
     }
 }

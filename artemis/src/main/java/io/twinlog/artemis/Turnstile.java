@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
     private static final byte SERVER_SHUTTING_DOWN = (byte) 0x8B;
     private static final byte NOT_AUTHORIZED = (byte) 0x87;
     private static final byte ADMINISTRATIVE_ACTION = (byte) 0x98;
+    private static final CompletableFuture<?> NOW = CompletableFuture.completedFuture(true);
 
     private enum State {
         NEW,
@@ -65,7 +67,7 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
     private boolean idIsMadeUp;
     private boolean speaksMqtt5;
     /** Set once Twinlog and Artemis have both accepted it. */
-    private @Nullable Login login;
+    private volatile @Nullable Login login;
 
     /** Set once all that is left is to deliver its packets, which no later connection need cut short. */
     private boolean onlyDelivers;
@@ -188,7 +190,7 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
     }
 
     private void askArtemis(Connection own) {
-        then(artemis.objection(connect().payload(), speaksMqtt5), objection -> {
+        then(artemis.objection(own.login(), connect().payload(), speaksMqtt5), objection -> {
             ticket.leave();
             objection.ifPresentOrElse(this::closeWith, () -> onAccepted(own));
         });
@@ -196,7 +198,7 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
 
     private void onAccepted(Connection own) {
         login = own.login();
-        CompletableFuture<?> dated = held.hasSentAhead() ? own.noteOwner() : CompletableFuture.completedFuture(true);
+        CompletableFuture<?> dated = held.hasSentAhead() ? own.noteOwner() : NOW;
         then(held.catchUp().thenCompose(unused -> dated), unused -> askForId(own));
     }
 
@@ -223,7 +225,9 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
         then(
                 own.takeId(),
                 taken -> ids.queue(clientId(), this, own.admittedAt(), ended, released)
-                        .ifPresentOrElse(this::passOnAt, () -> refuse(Refusal.UNAVAILABLE)));
+                        .ifPresentOrElse(
+                                turn -> passOnAt(turn, own.hasStaleSession(), own::recordSession),
+                                () -> refuse(Refusal.UNAVAILABLE)));
     }
 
     private void deliverWithoutAdmission(boolean idIsFree) {
@@ -236,11 +240,17 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
             artemis.makeRoomBeside();
             idIsMadeUp = true;
         }
-        passOnAt(turn.orElseGet(() -> CompletableFuture.completedFuture(true)));
+        passOnAt(turn.orElse(NOW), false, () -> NOW);
     }
 
-    private void passOnAt(CompletableFuture<?> turn) {
-        then(turn, unused -> then(held.turnToReplay(), mayReplay -> awaitSession()));
+    private void passOnAt(
+            CompletableFuture<?> turn, boolean hasStaleSession, Supplier<CompletableFuture<?>> recordSession) {
+        then(
+                turn,
+                unused -> then(
+                        artemis.prepareSession(clientId(), Objects.requireNonNull(login), hasStaleSession)
+                                .thenCompose(prepared -> recordSession.get()),
+                        recorded -> then(held.turnToReplay(), mayReplay -> awaitSession())));
     }
 
     private void awaitSession() {
@@ -281,6 +291,11 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
     @Override
     public void onClose(Why why) {
         onItsThread(why == Why.USER ? this::onRevoked : () -> lose(why));
+    }
+
+    @Override
+    public void onChanged() {
+        Optional.ofNullable(login).ifPresent(store.sessions::onNewRights);
     }
 
     private void onItsThread(Runnable task) {

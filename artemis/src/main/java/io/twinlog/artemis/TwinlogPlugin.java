@@ -12,15 +12,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.stream.Stream;
+import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.core.persistence.OperationContext;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolHandler;
 import org.apache.activemq.artemis.core.remoting.impl.netty.NettyConnection;
+import org.apache.activemq.artemis.core.security.SecurityAuth;
 import org.apache.activemq.artemis.core.server.ActivateCallback;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.server.ServerConsumer;
+import org.apache.activemq.artemis.core.server.ServerSession;
 import org.apache.activemq.artemis.core.server.plugin.ActiveMQServerPlugin;
 import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 import org.apache.activemq.artemis.spi.core.protocol.SessionCallback;
@@ -82,6 +88,11 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             }
 
             @Override
+            public void activated() {
+                Optional.ofNullable(store).ifPresent(Store::onActive);
+            }
+
+            @Override
             public void stop(ActiveMQServer stopping) {
                 close();
             }
@@ -92,13 +103,13 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             }
         });
         start(server);
+        Optional.ofNullable(store).filter(open -> server.isActive()).ifPresent(Store::onActive);
     }
 
     private synchronized void start(ActiveMQServer server) {
         Settings given = settings != null ? settings : Settings.read(Map.of());
         if (store == null) {
-            store = new Store(
-                    given, given.broker().orElse(server.getConfiguration().getName()), new SecurityCaches(server));
+            store = new Store(given, server);
             RUNNING.add(this);
         }
     }
@@ -175,6 +186,50 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
                     "the user's remaining sessions are kept for MQTT clients that are connecting");
         }
         open.connectionLogins.beforeSession(connection, user);
+    }
+
+    @Override
+    public void afterCreateSession(ServerSession session) {
+        Store open = store;
+        if (open != null && session.getRemotingConnection() != null) {
+            open.sessions.onOpened(
+                    session,
+                    open.connectionLogins
+                            .loginOf(session.getRemotingConnection(), session.getUsername())
+                            .orElse(null));
+        }
+    }
+
+    @Override
+    public void afterCloseSession(ServerSession session, boolean failed) {
+        Optional.ofNullable(store).ifPresent(open -> open.sessions.onClosed(session));
+    }
+
+    @Override
+    public void afterCreateConsumer(ServerConsumer consumer) {
+        Optional.ofNullable(store).ifPresent(open -> open.sessions.onNewConsumer(consumer));
+    }
+
+    @Override
+    public void beforeCreateQueue(QueueConfiguration queue) throws ActiveMQException {
+        Store open = store;
+        if (open != null && open.queues != null) {
+            open.queues.beforeCreate(queue);
+        }
+    }
+
+    @Override
+    public void beforeDestroyQueue(
+            Queue queue,
+            @Nullable SecurityAuth session,
+            boolean checkConsumerCount,
+            boolean removeConsumers,
+            boolean autoDeleteAddress)
+            throws ActiveMQException {
+        Store open = store;
+        if (open != null) {
+            open.sessions.beforeDestroy(queue, session);
+        }
     }
 
     /** The store of the connection's broker. For a login with none, that of the oldest running plugin whose tables have this name. */

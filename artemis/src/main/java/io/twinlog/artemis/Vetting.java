@@ -4,9 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.mqtt.MqttConnectPayload;
 import io.netty.handler.codec.mqtt.MqttMessage;
-import java.lang.reflect.Field;
+import io.twinlog.broker.Login;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.client.ActiveMQClient;
@@ -33,7 +34,8 @@ record Vetting(
         SessionLimits limits,
         MQTTProtocolManager manager,
         MQTTConnection connection,
-        MQTTSession session) {
+        MQTTSession session,
+        Login login) {
     private static final Logger LOG = LoggerFactory.getLogger(Vetting.class);
 
     /** The CONNACK that turns the client away, if any of them would. */
@@ -41,7 +43,11 @@ record Vetting(
         Optional<MqttMessage> refusal = Optional.of(Refusal.BY_ARTEMIS.answer(speaksMqtt5));
         connection.setClientID(client.clientIdentifier());
         try {
-            String user = logIn(client);
+            boolean isExternal = login.isExternal();
+            String user = isExternal ? logInByAnotherModule(client) : logIn(client);
+            if (isExternal && user == null) {
+                return Optional.of(Refusal.BAD_USER.answer(speaksMqtt5));
+            }
             synchronized (limits.turnOf(client.userName())) {
                 SessionLimits.Room room = limits.keepPlace(connection, client.userName(), client.clientIdentifier());
                 if (!room.forTheClient()) {
@@ -76,6 +82,22 @@ record Vetting(
         }
     }
 
+    /** For a user that Twinlog does not know. Null unless some module has checked and accepted it. */
+    private @Nullable String logInByAnotherModule(MqttConnectPayload client) throws Exception {
+        try {
+            String user = logIn(client);
+            if (Credentials.in(connection.getSubject()).stream()
+                    .allMatch(given -> given.roles().isEmpty())) {
+                return user;
+            }
+            // Artemis remembers it from before its row was deleted.
+            new SecurityCaches(server).forget(Set.of(client.userName()));
+            return validate(client);
+        } catch (ActiveMQSecurityException denied) {
+            return null;
+        }
+    }
+
     private @Nullable String validate(MqttConnectPayload client) throws Exception {
         return server.validateUser(client.userName(), password(client), connection, manager.getSecurityDomain());
     }
@@ -84,8 +106,7 @@ record Vetting(
         return new String(client.passwordInBytes(), UTF_8);
     }
 
-    private Optional<MqttMessage> route(MqttConnectPayload client, @Nullable String user, boolean speaksMqtt5)
-            throws ReflectiveOperationException {
+    private Optional<MqttMessage> route(MqttConnectPayload client, @Nullable String user, boolean speaksMqtt5) {
         Connection transport = connection.getTransportConnection();
         if (transport.getRouter() == null) {
             return Optional.empty();
@@ -104,9 +125,7 @@ record Vetting(
             return Optional.of(Refusal.redirect(address, speaksMqtt5));
         }
         // A router that takes turns would give another answer if Artemis asked again.
-        Field name = NettyServerConnection.class.getDeclaredField("router");
-        name.setAccessible(true);
-        name.set(transport, null);
+        PrivateFields.replace(PrivateFields.toReplace(NettyServerConnection.class, "router"), transport, null);
         return Optional.empty();
     }
 

@@ -128,6 +128,14 @@ public final class Broker implements AutoCloseable {
         return settings.name;
     }
 
+    String tables() {
+        return settings.tables;
+    }
+
+    Duration ttl() {
+        return settings.ttl;
+    }
+
     /** Its present client. Another takes its place after a restore. */
     public Twinlog db() {
         return db;

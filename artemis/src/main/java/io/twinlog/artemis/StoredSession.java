@@ -1,0 +1,85 @@
+package io.twinlog.artemis;
+
+import io.twinlog.broker.Login;
+import io.twinlog.broker.policy.Rights;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionState;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSubscriptionManager;
+import org.apache.activemq.artemis.core.protocol.mqtt.PacketIdCache;
+import org.apache.activemq.artemis.core.protocol.mqtt.SubscriptionItem;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.ServerConsumer;
+import org.apache.activemq.artemis.utils.CompositeAddress;
+import org.jspecify.annotations.Nullable;
+
+/** What a broker keeps for an MQTT client ID: its subscriptions, their messages, and its unfinished exchanges. Its calls block. */
+record StoredSession(ActiveMQServer server, MQTTStateManager manager, MQTTSessionState state) {
+    static Optional<StoredSession> of(ActiveMQServer server, @Nullable String clientId) {
+        MQTTStateManager manager = MQTTStateManager.getInstance(server);
+        return Optional.ofNullable(manager.getSessionStateIfExists(clientId))
+                .map(state -> new StoredSession(server, manager, state));
+    }
+
+    /** Their queued messages go with them. MQTT has no way to tell the client. */
+    void endForbiddenSubscriptions(Login login) throws Exception {
+        synchronized (state) {
+            Rights rights = login.rights();
+            // A user that is disabled for a while keeps its session.
+            if (login.roles().isPresent()
+                    && !rights.equals(Rights.NONE)
+                    && endSubscriptions(filter -> !rights.maySubscribe(CompositeAddress.extractAddressName(filter)))) {
+                manager.storeDurableState(state);
+            }
+        }
+    }
+
+    /** Ends it as if it had expired. No connection may be using it. */
+    void discard() throws Exception {
+        String clientId = state.getClientId();
+        synchronized (state) {
+            if (state.getSession() != null && state.isWill() && state.isFailed()) {
+                state.getSession().sendWillMessage();
+            }
+            endSubscriptions(filter -> true);
+            manager.removeDurableSubscriptionState(clientId);
+            manager.clearPacketIdCorrelation(clientId);
+            for (PacketIdCache.TYPE kind : PacketIdCache.TYPE.values()) {
+                server.getPostOffice()
+                        .deleteDuplicateCache(
+                                PacketIdCache.getCacheName(server.getInternalNamingPrefix(), clientId, kind));
+            }
+            manager.removeSessionState(clientId, state);
+        }
+        // Twinlog is about to forget that it was stale.
+        server.getStorageManager().waitOnOperations();
+    }
+
+    private boolean endSubscriptions(Predicate<String> which) throws Exception {
+        List<SubscriptionItem> ending = state.getSubscriptionItems().stream()
+                .filter(item -> which.test(item.getSubscription().topicFilter()))
+                .toList();
+        for (SubscriptionItem item : ending) {
+            String filter = item.getSubscription().topicFilter();
+            ServerConsumer consumer = item.getConsumer();
+            state.removeSubscription(filter);
+            if (consumer != null) {
+                consumer.close(false);
+                forgetDeliveries(consumer.getQueueName());
+            }
+            MQTTSubscriptionManager.cleanSubscriptionQueue(filter, state.getClientId(), server, queue -> {
+                forgetDeliveries(queue);
+                server.destroyQueue(queue, null, false, true);
+            });
+        }
+        return !ending.isEmpty();
+    }
+
+    private void forgetDeliveries(SimpleString queue) {
+        state.removeCoreDeliveryInfos(queue);
+        manager.removePacketIdCorrelations(state.getClientId(), queue);
+    }
+}

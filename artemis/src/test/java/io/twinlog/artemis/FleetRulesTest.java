@@ -1,0 +1,528 @@
+package io.twinlog.artemis;
+
+import static io.twinlog.client.Columns.with;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinlog.broker.BrokerTables;
+import io.twinlog.broker.Devices;
+import io.twinlog.broker.Policies;
+import io.twinlog.broker.Policies.TopicList;
+import io.twinlog.broker.passwords.PasswordHash;
+import io.twinlog.broker.policy.Subject;
+import io.twinlog.broker.policy.TopicPattern;
+import io.twinlog.client.Twinlog;
+import io.twinlog.client.WatchEvent;
+import io.twinlog.launcher.FreePorts;
+import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.Waiting;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import javax.security.auth.login.AppConfigurationEntry;
+import javax.security.auth.login.AppConfigurationEntry.LoginModuleControlFlag;
+import org.apache.activemq.artemis.api.core.ActiveMQException;
+import org.apache.activemq.artemis.api.core.ActiveMQIllegalStateException;
+import org.apache.activemq.artemis.api.core.ActiveMQQueueExistsException;
+import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.api.core.QueueConfiguration;
+import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.api.core.client.ActiveMQClient;
+import org.apache.activemq.artemis.api.core.client.ClientConsumer;
+import org.apache.activemq.artemis.api.core.client.ClientSession;
+import org.apache.activemq.artemis.api.core.client.ServerLocator;
+import org.apache.activemq.artemis.core.config.Configuration;
+import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
+import org.apache.activemq.artemis.core.config.impl.SecurityConfiguration;
+import org.apache.activemq.artemis.core.security.Role;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.ActiveMQServers;
+import org.apache.activemq.artemis.core.server.JournalType;
+import org.apache.activemq.artemis.spi.core.security.ActiveMQJAASSecurityManager;
+import org.apache.activemq.artemis.spi.core.security.jaas.InVMLoginModule;
+import org.eclipse.paho.client.mqttv3.IMqttDeliveryToken;
+import org.eclipse.paho.client.mqttv3.MqttCallback;
+import org.eclipse.paho.client.mqttv3.MqttClient;
+import org.eclipse.paho.client.mqttv3.MqttConnectOptions;
+import org.eclipse.paho.client.mqttv3.MqttException;
+import org.eclipse.paho.client.mqttv3.MqttMessage;
+import org.eclipse.paho.client.mqttv3.persist.MemoryPersistence;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Permissions, limits, kicks, sessions and queues on two real brokers that share nothing but Twinlog, with Paho as the client. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FleetRulesTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Set<TopicList> BOTH = Set.of(TopicList.PUBLISH, TopicList.SUBSCRIBE);
+    private static final int REFUSED = 0x80;
+
+    private record Artemis(ActiveMQServer server, int port) {}
+
+    private record Device(MqttClient client, boolean hadASession, BlockingQueue<String> inbox) {
+        int subscribe(String filter) {
+            try {
+                return client.subscribeWithResponse(filter, 1).getGrantedQos()[0];
+            } catch (MqttException refusal) {
+                return refusal.getReasonCode();
+            }
+        }
+
+        void publish(String topic, String text) throws MqttException {
+            client.publish(topic, text.getBytes(UTF_8), 1, false);
+        }
+    }
+
+    private static final List<AutoCloseable> OPENED = new ArrayList<>();
+    private static LocalCluster cluster;
+    private static Twinlog db;
+    private static Policies policies;
+    private static Artemis east;
+    private static Artemis west;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        cluster = opened(BrokerProcess.startTwinlog(folder.resolve("cluster"), 1));
+        db = opened(cluster.client().timeout(PATIENCE).connect());
+        BrokerTables.create(db, "fleet").join();
+        policies = new Policies("fleet", warning -> {});
+        addUser("office", "#");
+        east = startBroker(folder, "east");
+        west = startBroker(folder, "west");
+    }
+
+    private static Artemis startBroker(Path folder, String name) throws Exception {
+        int port = FreePorts.find(1);
+        TwinlogPlugin plugin = new TwinlogPlugin();
+        plugin.init(Map.of(
+                "connect",
+                String.join(",", cluster.seatAddresses()),
+                "tables",
+                "fleet",
+                "timeoutMs",
+                "60000",
+                "ttlMs",
+                "60000",
+                "otherUsers",
+                "true",
+                "queues",
+                "jobs/#"));
+        Configuration configuration = new ConfigurationImpl()
+                .setName(name)
+                .setJMXManagementEnabled(false)
+                .setJournalType(JournalType.NIO)
+                .setJournalFileSize(1 << 20)
+                .setMaxDiskUsage(-1)
+                .addAcceptorConfiguration("all", "tcp://127.0.0.1:" + port + "?protocols=MQTT,CORE");
+        configuration.setBrokerInstance(folder.resolve(name).toFile());
+        configuration.putSecurityRoles(
+                "#",
+                Set.of(new Role("devices", true, true, true, true, true, true, false, true, true, true, false, false)));
+        configuration.registerBrokerPlugin(plugin);
+        SecurityConfiguration modules = new SecurityConfiguration() {
+            @Override
+            public AppConfigurationEntry[] getAppConfigurationEntry(String domain) {
+                return new AppConfigurationEntry[] {
+                    new AppConfigurationEntry(
+                            TwinlogLoginModule.class.getName(),
+                            LoginModuleControlFlag.SUFFICIENT,
+                            Map.of("tables", "fleet")),
+                    super.getAppConfigurationEntry(domain)[0]
+                };
+            }
+        };
+        for (String user : List.of("legacy", "barred")) {
+            modules.addUser(user, "key");
+            modules.addRole(user, "devices");
+        }
+        ActiveMQServer server = ActiveMQServers.newActiveMQServer(
+                configuration, null, new ActiveMQJAASSecurityManager(InVMLoginModule.class.getName(), modules), true);
+        OPENED.add(0, server::stop);
+        server.start();
+        return new Artemis(server, port);
+    }
+
+    @AfterAll
+    static void stop() throws Exception {
+        for (AutoCloseable part : OPENED) {
+            part.close();
+        }
+    }
+
+    @Test
+    void aDeviceUsesOnlyItsOwnTopics() throws Exception {
+        addUser("meters", "meters/%c/#");
+        Device office = device(east, "reader", "office", true);
+        office.subscribe("meters/#");
+        Device meter = device(east, "m.1", "meters", true);
+
+        assertThat(List.of(
+                        "#",
+                        "meters/+/flow",
+                        "meters/m2/#",
+                        "$share/g/meters/#",
+                        "meters/m/1/#",
+                        "meters/m2::meters/m.1/a"))
+                .allMatch(filter -> meter.subscribe(filter) == REFUSED);
+        assertThat(List.of("meters/m.1/+", "$share/g/meters/m.1/#")).allMatch(filter -> meter.subscribe(filter) == 1);
+        assertThatThrownBy(() -> meter.publish("meters/m2/flow", "forged")).isInstanceOf(MqttException.class);
+        device(east, "m.1", "meters", true).publish("meters/m.1/flow", "true");
+
+        assertThat(office.inbox.take()).isEqualTo("true");
+        assertThat(east.server.getAddressInfo(SimpleString.of("meters.m2.flow")))
+                .isNull();
+    }
+
+    @Test
+    void aWillNeedsAPermissionToo() throws Exception {
+        addUser("wills", "wills/%c");
+        Device office = device(east, "heir", "office", true);
+        office.subscribe("wills/#");
+        office.publish("wills/honest", "the address exists");
+        office.inbox.take();
+
+        for (String clientId : List.of("forger", "honest")) {
+            MqttConnectOptions options = options("wills", true);
+            options.setWill("wills/honest", clientId.getBytes(UTF_8), 1, false);
+            device(east, clientId, options).client.disconnectForcibly(0, 1, false);
+            await(() -> db.get("fleet_clients", with("id", clientId)).isEmpty());
+        }
+
+        assertThat(office.inbox.take()).isEqualTo("honest");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aChangeEndsTheSubscriptionsThatItForbidsAndNoOthers(boolean isConnected) throws Exception {
+        String user = "listener-" + isConnected;
+        addUser(user, "open/#", "secret/#");
+        Device office = device(east, "writer", "office", true);
+        Device device = device(east, user, user, false);
+        assertThat(List.of("open/#", "secret/#")).allMatch(filter -> device.subscribe(filter) == 1);
+        assertThat(east.server.locateQueue(user + ".secret.#")).isNotNull();
+        if (!isConnected) {
+            device.client.disconnect();
+            await(() -> db.get("fleet_clients", with("id", user)).isEmpty());
+        }
+
+        policies.remove(db, Subject.user(user), BOTH, List.of("secret/#"));
+        await(() -> !isConnected || east.server.locateQueue(user + ".secret.#") == null);
+        office.publish("secret/a", "secret");
+        office.publish("open/a", "open");
+
+        assertThat((isConnected ? device : device(east, user, user, false)).inbox.take())
+                .isEqualTo("open");
+        assertThat(east.server.locateQueue(user + ".secret.#")).isNull();
+    }
+
+    @Test
+    void permissionsHoldForOtherProtocols() throws Exception {
+        addUser("service", "own/#");
+        ClientSession office = session(east, "office");
+        office.createQueue(QueueConfiguration.of("foreign.q"));
+        ClientSession service = session(east, "service");
+        service.createQueue(QueueConfiguration.of("own.q"));
+        service.createProducer("own.q").send(service.createMessage(true));
+        ClientConsumer consumer = service.createConsumer("own.q");
+
+        assertThatThrownBy(() -> service.createProducer("foreign.q").send(service.createMessage(true)))
+                .hasMessageContaining("SEND on the topic foreign/q");
+        assertThatThrownBy(() -> service.createConsumer("foreign.q")).isInstanceOf(ActiveMQSecurityException.class);
+        assertThatThrownBy(() -> service.createConsumer("own.q::foreign.q")).isInstanceOf(ActiveMQException.class);
+        assertThatThrownBy(() -> service.deleteQueue("foreign.q")).isInstanceOf(ActiveMQSecurityException.class);
+        assertThatThrownBy(() ->
+                        service.createQueue(QueueConfiguration.of("own.tap").setAddress("#")))
+                .isInstanceOf(ActiveMQSecurityException.class);
+        service.createProducer("own.q::foreign.q").send(service.createMessage(true));
+        assertThat(east.server.locateQueue("foreign.q").getMessagesAdded()).isZero();
+
+        policies.remove(db, Subject.user("service"), Set.of(TopicList.SUBSCRIBE), List.of("own/#"));
+        await(consumer::isClosed);
+        service.createProducer("own.q").send(service.createMessage(true));
+    }
+
+    @Test
+    void aLimitCountsBothBrokersAndAKickFreesAPlace() throws Exception {
+        addUser("single");
+        policies.limit(db, Subject.user("single"), 1L);
+        Device first = device(east, "one", "single", true);
+        assertThat(answer(west, "two", "single")).isEqualTo(MqttException.REASON_CODE_NOT_AUTHORIZED);
+
+        Devices devices = new Devices(db, "fleet");
+        assertThat(devices.kick("one").orElseThrow().address()).startsWith("127.0.0.1:");
+
+        await(() -> !first.client.isConnected() && devices.countedFor(Subject.user("single")) == 0);
+        assertThat(answer(west, "two", "single")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void afterACleanStartElsewhereNoOldSessionIsResumed(boolean whileItsBrokerIsDown) throws Exception {
+        String id = "rover-" + whileItsBrokerIsDown;
+        Device old = device(east, id, "office", false);
+        old.subscribe(id + "/old");
+        old.client.disconnect();
+        device(west, id, "office", false).client.disconnect();
+        Device back = device(east, id, "office", false);
+        assertThat(back.hadASession).as("after a move with no clean start").isTrue();
+        back.client.disconnect();
+        device(east, "writer", "office", true).publish(id + "/old", "queued");
+
+        if (whileItsBrokerIsDown) {
+            east.server.stop();
+        }
+        device(west, id, "office", true).client.disconnect();
+        east.server.start();
+
+        Device fresh = device(east, id, "office", false);
+        fresh.subscribe(id + "/new");
+        fresh.publish(id + "/old", "unwanted");
+        fresh.publish(id + "/new", "wanted");
+        assertThat(fresh.hadASession).isFalse();
+        assertThat(fresh.inbox.take()).isEqualTo("wanted");
+        assertThat(east.server.locateQueue(id + "." + id + ".old")).isNull();
+        assertThat(device(east, id, "office", false).hadASession).isTrue();
+    }
+
+    @Test
+    void aUserOfAnotherModuleHasOneConnectionForAnIdAndCanMoveToTwinlog() throws Exception {
+        Device first = device(east, "old-timer", "legacy", true);
+        Device second = device(west, "old-timer", "legacy", true);
+        await(() -> !first.client.isConnected());
+        assertThat(second.subscribe("anything")).isEqualTo(1);
+
+        addUser("legacy", "little");
+        await(() -> west.server.locateQueue("old-timer.anything") == null);
+        assertThat(second.subscribe("little")).isEqualTo(1);
+
+        db.put("fleet_users", with("name", "legacy").and("enabled", false));
+        await(() -> !second.client.isConnected());
+    }
+
+    @Test
+    void noOtherModuleOverrulesARowAndNoCacheOutlivesOne() throws Exception {
+        Device barred = device(east, "barred", "barred", true);
+        db.put("fleet_users", with("name", "barred").and("enabled", false));
+        await(() -> !barred.client.isConnected());
+        addUser("deleted");
+        device(east, "deleted", "deleted", true).client.disconnect();
+        await(() -> db.get("fleet_clients", with("id", "deleted")).isEmpty());
+        db.delete("fleet_users", with("name", "deleted"));
+
+        assertThat(List.of("deleted", "barred", "nobody"))
+                .allMatch(user -> answer(east, user, user) == MqttException.REASON_CODE_FAILED_AUTHENTICATION);
+    }
+
+    @Test
+    void aQueueIsMadeAndDeletedOnEveryBrokerButNoMessageGoesWithIt() throws Exception {
+        ClientSession session = session(east, "office");
+        for (String name : List.of("local.q", "jobs.empty", "jobs.full")) {
+            patiently(() -> declare(
+                    session,
+                    QueueConfiguration.of(name).setFilterString("size IS NULL").setMaxConsumers(3)));
+        }
+        assertThatThrownBy(() ->
+                        session.createQueue(QueueConfiguration.of("jobs.bad").setFilterString("= =")))
+                .isInstanceOf(ActiveMQException.class);
+        device(east, "worker", "office", false).subscribe("jobs/mqtt");
+
+        await(() -> west.server.locateQueue("jobs.empty") != null && west.server.locateQueue("jobs.full") != null);
+        assertThat(west.server.locateQueue("jobs.full").getMaxConsumers()).isEqualTo(3);
+        assertThat(west.server
+                        .locateQueue("jobs.full")
+                        .getFilter()
+                        .getFilterString()
+                        .toString())
+                .isEqualTo("size IS NULL");
+        assertThat(List.of("local.q", "jobs.bad", "worker.jobs.mqtt"))
+                .allMatch(name -> db.get("fleet_queues", with("name", name)).isEmpty());
+
+        ClientSession sender = session(west, "office");
+        sender.createProducer("jobs.full").send(sender.createMessage(true));
+        west.server.stop();
+        for (String name : List.of("jobs.full", "jobs.empty")) {
+            patiently(() -> {
+                session.deleteQueue(name);
+                return true;
+            });
+        }
+        west.server.start();
+
+        await(() -> west.server.locateQueue("jobs.empty") == null);
+        try (ClientSession receiver = session(west, "office")) {
+            receiver.start();
+            receiver.createConsumer("jobs.full").receive().acknowledge();
+        }
+        await(() -> west.server.locateQueue("jobs.full") == null);
+    }
+
+    @Test
+    void anExclusiveQueueHasOneOwnerFromItsDeclarationAndThroughAReset() throws Exception {
+        Map<String, Version> written = new ConcurrentHashMap<>();
+        for (String table : List.of("fleet_queues", "fleet_queue_clients")) {
+            opened(db.watch(table, List.of(Value.of("jobs.solo")), null, event -> {
+                if (event instanceof WatchEvent.Changes batch) {
+                    batch.changes().forEach(change -> written.putIfAbsent(table, change.version()));
+                }
+            }));
+        }
+        ClientSession owner = session(east, "office");
+        List<ClientSession> rivals = List.of(session(east, "office"), session(west, "office"));
+
+        patiently(() -> declare(owner, QueueConfiguration.of("jobs.solo").setExclusive(true)));
+        patiently(() -> owner.createConsumer("jobs.solo")).close();
+
+        await(() -> written.size() == 2 && west.server.locateQueue("jobs.solo") != null);
+        assertThat(written.get("fleet_queues")).as("one transaction").isEqualTo(written.get("fleet_queue_clients"));
+        cluster.kill("n1");
+        cluster.start("n1");
+        await(() -> db.get("fleet_queue_clients", with("id", "jobs.solo")).isPresent());
+        for (ClientSession rival : rivals) {
+            assertThatThrownBy(() -> patiently(() -> rival.createConsumer("jobs.solo")))
+                    .hasMessageContaining("another connection owns it");
+            assertThatThrownBy(() -> rival.deleteQueue("jobs.solo")).isInstanceOf(ActiveMQException.class);
+        }
+
+        owner.getSessionFactory().close();
+        await(() -> db.get("fleet_queue_clients", with("id", "jobs.solo")).isEmpty());
+        patiently(() -> rivals.get(1).createConsumer("jobs.solo"));
+        assertThat(db.get("fleet_queue_clients", with("id", "jobs.solo"))
+                        .orElseThrow()
+                        .getString("broker"))
+                .isEqualTo("west");
+    }
+
+    @Test
+    void inAnOutageOnlySharedQueuesCannotBeDeclared() throws Exception {
+        ClientSession session = session(east, "office");
+        Device device = device(east, "steady", "office", false);
+        cluster.pause("n1");
+        try {
+            assertThatThrownBy(() -> session.createQueue(QueueConfiguration.of("jobs.first")))
+                    .hasMessageContaining("Twinlog");
+            assertThatThrownBy(() -> session.createQueue(QueueConfiguration.of("jobs.second")))
+                    .hasMessageContaining("out of reach");
+            session.createQueue(QueueConfiguration.of("local.third"));
+            assertThat(device.subscribe("jobs/steady")).isEqualTo(1);
+        } finally {
+            cluster.resume("n1");
+        }
+        patiently(() -> declare(session, QueueConfiguration.of("jobs.second")));
+        await(() -> west.server.locateQueue("jobs.second") != null);
+    }
+
+    private static boolean declare(ClientSession session, QueueConfiguration queue) throws ActiveMQException {
+        try {
+            session.createQueue(queue);
+        } catch (ActiveMQQueueExistsException byATryThatWasAnsweredLate) {
+            return false;
+        }
+        return true;
+    }
+
+    private static void addUser(String name, String... topics) {
+        policies.add(
+                db,
+                Subject.user(name),
+                BOTH,
+                Stream.of(topics).map(TopicPattern::parse).toList());
+        db.put(
+                "fleet_users",
+                with("name", name)
+                        .and("enabled", true)
+                        .and("roles", "devices")
+                        .and(
+                                "keyHash",
+                                PasswordHash.of("key".getBytes(UTF_8), 1).text()));
+    }
+
+    private static MqttConnectOptions options(String user, boolean isClean) {
+        MqttConnectOptions options = new MqttConnectOptions();
+        options.setMqttVersion(MqttConnectOptions.MQTT_VERSION_3_1_1);
+        options.setUserName(user);
+        options.setPassword("key".toCharArray());
+        options.setCleanSession(isClean);
+        return options;
+    }
+
+    private static Device device(Artemis broker, String clientId, String user, boolean isClean) throws MqttException {
+        return device(broker, clientId, options(user, isClean));
+    }
+
+    private static Device device(Artemis broker, String clientId, MqttConnectOptions options) throws MqttException {
+        MqttClient client = new MqttClient("tcp://127.0.0.1:" + broker.port, clientId, new MemoryPersistence());
+        BlockingQueue<String> inbox = new LinkedBlockingQueue<>();
+        client.setCallback(new MqttCallback() {
+            @Override
+            public void messageArrived(String topic, MqttMessage message) {
+                inbox.add(new String(message.getPayload(), UTF_8));
+            }
+
+            @Override
+            public void connectionLost(Throwable cause) {}
+
+            @Override
+            public void deliveryComplete(IMqttDeliveryToken token) {}
+        });
+        return new Device(client, client.connectWithResult(options).getSessionPresent(), inbox);
+    }
+
+    private static int answer(Artemis broker, String clientId, String user) {
+        try {
+            device(broker, clientId, user, true);
+            return 0;
+        } catch (MqttException refusal) {
+            return refusal.getReasonCode();
+        }
+    }
+
+    private static ClientSession session(Artemis broker, String user) throws Exception {
+        ServerLocator locator = opened(ActiveMQClient.createServerLocator("tcp://127.0.0.1:" + broker.port));
+        locator.setConnectionCredentials(user, "key");
+        while (true) {
+            try {
+                return locator.createSessionFactory().createSession(user, "key", false, true, true, false, 0);
+            } catch (ActiveMQSecurityException twinlogTookOverASecond) {
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    /** A broker waits only a second for Twinlog, so a client tries again. */
+    private static <T> T patiently(Callable<T> call) throws Exception {
+        while (true) {
+            try {
+                return call.call();
+            } catch (ActiveMQIllegalStateException refusal) {
+                assertThat(refusal).hasMessageContaining("Twinlog");
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    private static void await(BooleanSupplier condition) {
+        assertThat(Waiting.until(condition, PATIENCE)).isTrue();
+    }
+
+    private static <T extends AutoCloseable> T opened(T part) {
+        OPENED.add(0, part);
+        return part;
+    }
+}

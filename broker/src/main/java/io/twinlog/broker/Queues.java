@@ -1,0 +1,264 @@
+package io.twinlog.broker;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.client.Terms.any;
+import static io.twinlog.client.Terms.equal;
+import static io.twinlog.client.Terms.not;
+import static io.twinlog.client.Terms.value;
+import static io.twinlog.protocol.ColumnType.STRING;
+
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.program.Expression;
+import io.twinlog.registry.Admission;
+import io.twinlog.registry.Listener;
+import io.twinlog.registry.Registration;
+import io.twinlog.registry.Registry;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One broker's part in the queues that brokers share. Safe on any thread.
+ *
+ * <p>A definition is a text of the broker's own, in a disk table. A deleted queue keeps a row with none, for the brokers that were
+ * away. An exclusive queue has one owning connection, just as a client ID has, so a second registry keeps the owners.
+ */
+public final class Queues implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Queues.class);
+    private static final Duration DELETION_IS_KEPT = Duration.ofDays(30);
+    private static final String DIFFERS = "the queue exists with another definition";
+    public static final String IN_USE = "the queue is exclusive, and another connection owns it";
+    private static final Expression NULL = value(Value.NULL);
+
+    /** The broker's own queues. It is called on one thread, and may block. */
+    @FunctionalInterface
+    public interface Local {
+        /** Make the broker's queue agree with what {@link #read} gives. It is called again if it throws. */
+        void reconcile(String queue) throws Exception;
+    }
+
+    /** @param definition null if the queue was deleted */
+    public record Entry(@Nullable String definition) {}
+
+    /** The connection that asks to own a queue. */
+    public record Applicant(@Nullable String user, String address, Listener listener) {}
+
+    private final Broker broker;
+    private final String table;
+    private final Local local;
+    private final ScheduledThreadPoolExecutor thread =
+            new ScheduledThreadPoolExecutor(1, Queues::newThread, new ThreadPoolExecutor.DiscardPolicy());
+    private final Set<String> changed = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean hasMissedChanges = new AtomicBoolean();
+    private volatile @Nullable Registry owners;
+
+    // These belong to the thread.
+    private @Nullable Twinlog watched;
+    private final Set<String> problems = new HashSet<>();
+
+    public Queues(Broker broker, Local local) {
+        this.broker = broker;
+        this.table = tableOf(broker.tables());
+        this.local = local;
+    }
+
+    private static Thread newThread(Runnable task) {
+        Thread made = new Thread(task, "twinlog-queues");
+        made.setDaemon(true);
+        return made;
+    }
+
+    private static String tableOf(String tables) {
+        return tables + "_queues";
+    }
+
+    static CompletableFuture<?> createTables(Twinlog db, String tables) {
+        return db.tables()
+                .createAsync(diskTable(tableOf(tables))
+                        .key("name", STRING)
+                        .column("definition", STRING)
+                        .build())
+                .thenCompose(created -> ownersIn(db, tables, "").createTablesAsync());
+    }
+
+    private static Registry.Builder ownersIn(Twinlog db, String tables, String broker) {
+        return Registry.of(db, broker)
+                .name(tables + "_queue")
+                .check((steps, claim) -> steps.when(
+                        not(equal(claim.arg(0), NULL)),
+                        () -> define(steps, tableOf(tables), claim.clientId(), claim.arg(0))))
+                .column("user", STRING, claim -> claim.arg(1))
+                .column("address", STRING, claim -> claim.arg(2));
+    }
+
+    private static void define(Steps steps, String table, Expression queue, Expression definition) {
+        Expression former = steps.put(table, with("name", queue).and("definition", definition))
+                .quiet()
+                .column("definition");
+        steps.when(not(any(equal(former, NULL), equal(former, definition))), () -> steps.abort(DIFFERS));
+    }
+
+    /** Call it once, when the broker can make queues. */
+    public void start() {
+        var unused = thread.scheduleWithFixedDelay(this::catchUp, 0, 1, TimeUnit.SECONDS);
+    }
+
+    /** Shares a definition. It fails with {@link Denied} if the queue has another. */
+    public CompletableFuture<?> declare(String queue, String definition) {
+        Steps steps = new Steps();
+        define(steps, table, value(queue), value(definition));
+        return broker.db().runAsync(steps).exceptionallyCompose(Queues::explain);
+    }
+
+    /**
+     * Gives an exclusive queue to a connection, until that releases it. It fails with {@link Denied} if another has it.
+     *
+     * @param definition one to {@link #declare} in the same transaction
+     */
+    public CompletableFuture<Registration> own(String queue, @Nullable String definition, Applicant applicant) {
+        Registry open = owners;
+        if (open == null) {
+            return CompletableFuture.failedFuture(
+                    TwinlogException.of(ErrorCode.UNAVAILABLE, "the broker has yet to reach Twinlog"));
+        }
+        Arguments arguments = new Arguments()
+                .add(Rows.valueOf(definition))
+                .add(Rows.valueOf(applicant.user))
+                .add(applicant.address);
+        // The admission alone would wait a second or two for the owner to leave.
+        return open.ownerAsync(queue)
+                .thenCompose(owner -> owner.isPresent()
+                        ? CompletableFuture.failedFuture(new Denied(Denied.Reason.ID_IN_USE, IN_USE))
+                        : open.arrive().admitIfFreeAsync(queue, arguments, applicant.listener))
+                .thenApply(Admission::registration)
+                .exceptionallyCompose(Queues::explain);
+    }
+
+    private static <T> CompletableFuture<T> explain(Throwable error) {
+        if (TwinlogException.unwrap(error) instanceof TwinlogException failure && failure.code() == ErrorCode.ABORTED) {
+            return CompletableFuture.failedFuture(
+                    failure.detail().equals(DIFFERS)
+                            ? new Denied(Denied.Reason.BAD_ID, DIFFERS)
+                            : new Denied(Denied.Reason.ID_IN_USE, IN_USE));
+        }
+        return CompletableFuture.failedFuture(error);
+    }
+
+    public CompletableFuture<?> delete(String queue) {
+        Steps steps = new Steps();
+        steps.put(table, with("name", queue)).ttl(DELETION_IS_KEPT).quiet();
+        return broker.db().runAsync(steps);
+    }
+
+    /** Completes once the cluster commits to its disks. It changes nothing, since no queue has an empty name. */
+    public CompletableFuture<?> probe() {
+        Steps steps = new Steps();
+        steps.put(table, with("name", "")).quiet();
+        steps.delete(table, with("name", "")).quiet();
+        return broker.db().runAsync(steps);
+    }
+
+    /** Empty if the queue is not shared. */
+    public CompletableFuture<Optional<Entry>> read(String queue) {
+        return broker.db()
+                .reads()
+                .getAsync(table, with("name", queue))
+                .thenApply(found -> found.map(row -> new Entry(Rows.text(row, "definition"))));
+    }
+
+    private void catchUp() {
+        if (!attempt("Queues cannot be shared", this::open)) {
+            return;
+        }
+        for (String queue : List.copyOf(changed)) {
+            reconcile(queue);
+        }
+    }
+
+    private void reconcile(String queue) {
+        if (changed.remove(queue)
+                && !attempt(
+                        "The shared queue " + Failure.quote(queue) + " differs on this broker",
+                        () -> local.reconcile(queue))) {
+            changed.add(queue);
+        }
+    }
+
+    private void open() {
+        Twinlog db = broker.db();
+        if (!db.equals(watched)) {
+            createTables(db, broker.tables()).join();
+            new TableWatch(
+                            db,
+                            table,
+                            List.of(),
+                            change -> onChange(change.row().getString("name")),
+                            () -> hasMissedChanges.set(true))
+                    .start()
+                    .join();
+            watched = db;
+        }
+        if (owners == null) {
+            Registry opened = ownersIn(db, broker.tables(), broker.name())
+                    .ttl(broker.ttl())
+                    .open();
+            owners = opened;
+            var unused = opened.ended().thenRun(() -> owners = null);
+        }
+        if (hasMissedChanges.getAndSet(false)) {
+            Rows.list(db, Scan.of(table), row -> changed.add(row.getString("name")))
+                    .whenComplete((listed, error) -> hasMissedChanges.compareAndSet(false, error != null))
+                    .join();
+        }
+    }
+
+    private void onChange(String queue) {
+        changed.add(queue);
+        thread.execute(() -> reconcile(queue));
+    }
+
+    private interface Work {
+        void run() throws Exception;
+    }
+
+    /** Logs only the first of several failures in a row. */
+    private boolean attempt(String trouble, Work work) {
+        try {
+            work.run();
+            problems.remove(trouble);
+            return true;
+        } catch (Exception failure) {
+            String cause = String.valueOf(TwinlogException.unwrap(failure).getMessage());
+            if (!thread.isShutdown() && problems.add(trouble)) {
+                LOG.warn("{}: {}", trouble, cause);
+            }
+            return false;
+        }
+    }
+
+    /** Frees the exclusive queues of this broker's connections. Close it before the broker. */
+    @Override
+    public void close() {
+        thread.shutdown();
+        Optional.ofNullable(owners).ifPresent(Registry::close);
+    }
+}
