@@ -15,12 +15,13 @@ public final class BrokerTables {
     /** It needs the right {@code admin} only if something is missing. */
     public static CompletableFuture<?> create(Twinlog db, String tables) {
         return createBesideTheRegistry(db, tables)
-                .thenCompose(made -> new Devices(db, tables).registry("").createTablesAsync());
+                .thenCompose(made -> new Devices(db, tables).registry("").createTablesAsync())
+                .thenCompose(made -> Queues.createTables(db, tables));
     }
 
     static CompletableFuture<?> createBesideTheRegistry(Twinlog db, String tables) {
         return createOwn(db, tables)
-                .thenCompose(made -> db.tables().createAsync(new Policies(tables, warning -> {}).definition()))
+                .thenCompose(made -> new Policies(tables, warning -> {}).create(db))
                 .thenCompose(made -> new Users(tables, warning -> {}).create(db));
     }
 

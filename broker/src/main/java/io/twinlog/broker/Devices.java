@@ -12,10 +12,11 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.Limits;
-import io.twinlog.registry.Owner;
 import io.twinlog.registry.Registry;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,12 +58,33 @@ public record Devices(Twinlog db, String tables) {
         return db.reads().list(Scan.of(clients())).map(Device::of);
     }
 
-    /** How many connections count towards the subject's limit. None do if it has no limit. */
+    public boolean areAnyConnected() {
+        return exists(clients()) && list().findAny().isPresent();
+    }
+
+    /**
+     * How many connections count towards the limit of each subject that has a limit and a connection.
+     *
+     * @param only null for all subjects
+     */
+    public Map<Subject, Long> counts(@Nullable Subject only) {
+        String table = ConnectionCounts.definition(tables).name();
+        return !exists(table)
+                ? Map.of()
+                : db.reads()
+                        .list(Policies.scan(table, only))
+                        .collect(Collectors.toMap(
+                                row -> new Subject(row.getString("subject")),
+                                row -> row.getLong("connections"),
+                                Long::sum));
+    }
+
     public long countedFor(Subject subject) {
-        return db.reads()
-                .list(Scan.of(ConnectionCounts.definition(tables).name()).prefix(with("subject", subject.key())))
-                .mapToLong(row -> row.getLong("connections"))
-                .sum();
+        return counts(subject).getOrDefault(subject, 0L);
+    }
+
+    private boolean exists(String table) {
+        return db.tables().schema().find(table).isPresent();
     }
 
     /**
@@ -82,13 +104,5 @@ public record Devices(Twinlog db, String tables) {
                 found.version(),
                 device.map(Device::connection).orElse(null)));
         return device;
-    }
-
-    /** Whether the device's connection still has its row. */
-    public boolean isListed(Device device) {
-        return db.reads()
-                .get(clients(), with("id", device.clientId()))
-                .filter(row -> Owner.of(row).connection().equals(device.connection()))
-                .isPresent();
     }
 }

@@ -6,20 +6,22 @@ import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.protocol.ColumnType.STRING;
 
 import io.twinlog.broker.policy.Policy;
+import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
 import io.twinlog.broker.policy.TopicPattern;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Result;
 import io.twinlog.client.Row;
 import io.twinlog.client.RowStep;
+import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
-import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The disk table of permissions and limits. A subject has one row, so a user's own policy costs its admission one get. */
@@ -53,6 +56,10 @@ public final class Policies {
             return this == PUBLISH || this == SUBSCRIBE;
         }
 
+        public boolean isForPublishing() {
+            return this == PUBLISH || this == DENY_PUBLISH;
+        }
+
         /** The topics as they are written, whether or not they can be read. */
         public List<String> in(Row row) {
             return Rows.items(Rows.text(row, column));
@@ -64,11 +71,13 @@ public final class Policies {
     /** Each publish is checked against each of them. */
     private static final int MOST_TOPICS = 1000;
 
+    private final String tables;
     private final String table;
     private final Consumer<String> warnings;
 
     /** @param tables what the tables' names start with */
     public Policies(String tables, Consumer<String> warnings) {
+        this.tables = tables;
         this.table = tables + "_policies";
         this.warnings = warnings;
     }
@@ -77,68 +86,91 @@ public final class Policies {
         return table;
     }
 
-    TableDefinition definition() {
+    public CompletableFuture<?> create(Twinlog db) {
         TableBuilder builder = diskTable(table).key("subject", STRING);
         for (TopicList list : TopicList.values()) {
             builder = builder.column(list.column, STRING);
         }
-        return builder.column(MAX_CONNECTIONS, INT64).build();
+        return db.tables().createAsync(builder.column(MAX_CONNECTIONS, INT64).build());
     }
 
     /** The first topic that is allowed to anybody confines all users, so that none gains by losing a role or a row. */
-    public void add(Twinlog db, Subject subject, Set<TopicList> lists, List<TopicPattern> topics) {
-        var unused = db.transact(tx -> {
-            Optional<Row> row = tx.getForUpdate(table, key(subject));
-            if (lists.stream().anyMatch(TopicList::allows)
-                    && !read(tx.get(table, key(Subject.ALL))).confines()) {
-                tx.upsert(
-                        table,
-                        key(Subject.ALL).and(TopicList.PUBLISH.column, "").and(TopicList.SUBSCRIBE.column, ""));
-            }
-            for (TopicList list : lists) {
-                Set<String> all = new LinkedHashSet<>(row.map(list::in).orElse(List.of()));
-                topics.forEach(topic -> all.add(topic.toString()));
-                if (all.size() > MOST_TOPICS) {
-                    throw TwinlogException.of(
-                            ErrorCode.TOO_LARGE,
-                            "a subject may have " + MOST_TOPICS + " topics in " + list.column + ", not " + all.size());
-                }
-                tx.upsert(table, key(subject).and(list.column, String.join(",", all)));
-            }
-            return true;
-        });
+    public Version add(Twinlog db, Subject subject, Set<TopicList> lists, List<TopicPattern> topics) {
+        return db.transact(tx -> {
+                    Optional<Row> row = tx.getForUpdate(table, key(subject));
+                    if (lists.stream().anyMatch(TopicList::allows)
+                            && !read(tx.get(table, key(Subject.ALL))).confines()) {
+                        tx.upsert(
+                                table,
+                                key(Subject.ALL)
+                                        .and(TopicList.PUBLISH.column, "")
+                                        .and(TopicList.SUBSCRIBE.column, ""));
+                    }
+                    for (TopicList list : lists) {
+                        Set<String> all = new LinkedHashSet<>(row.map(list::in).orElse(List.of()));
+                        topics.forEach(topic -> all.add(topic.toString()));
+                        if (all.size() > MOST_TOPICS) {
+                            throw TwinlogException.of(
+                                    ErrorCode.TOO_LARGE,
+                                    "a subject may have " + MOST_TOPICS + " topics in " + list.column + ", not "
+                                            + all.size());
+                        }
+                        tx.upsert(table, key(subject).and(list.column, String.join(",", all)));
+                    }
+                    return true;
+                })
+                .version();
     }
 
     /** Changes nothing unless each topic is in one of the lists. */
-    public void remove(Twinlog db, Subject subject, Set<TopicList> lists, List<String> topics) {
-        var unused = db.transact(tx -> {
-            Optional<Row> row = tx.getForUpdate(table, key(subject));
-            Set<String> missing = new LinkedHashSet<>(topics);
-            for (TopicList list : lists) {
-                List<String> kept = new ArrayList<>(row.map(list::in).orElse(List.of()));
-                kept.forEach(missing::remove);
-                if (kept.removeAll(topics)) {
-                    tx.update(table, key(subject).and(list.column, String.join(",", kept)));
-                }
-            }
-            if (!missing.isEmpty()) {
-                throw TwinlogException.of(
-                        ErrorCode.CONDITION_FAILED,
-                        Failure.quote(subject.key()) + " has no such rule for "
-                                + Failure.quote(missing.iterator().next()));
-            }
-            return true;
-        });
+    public Version remove(Twinlog db, Subject subject, Set<TopicList> lists, List<String> topics) {
+        return db.transact(tx -> {
+                    Optional<Row> row = tx.getForUpdate(table, key(subject));
+                    Set<String> missing = new LinkedHashSet<>(topics);
+                    for (TopicList list : lists) {
+                        List<String> kept = new ArrayList<>(row.map(list::in).orElse(List.of()));
+                        kept.forEach(missing::remove);
+                        if (kept.removeAll(topics)) {
+                            tx.update(table, key(subject).and(list.column, String.join(",", kept)));
+                        }
+                    }
+                    if (!missing.isEmpty()) {
+                        throw TwinlogException.of(
+                                ErrorCode.CONDITION_FAILED,
+                                Failure.quote(subject.key()) + " has no such rule for "
+                                        + Failure.quote(missing.iterator().next()));
+                    }
+                    return true;
+                })
+                .version();
     }
 
     /** @param most null for no limit */
-    public void limit(Twinlog db, Subject subject, @Nullable Long most) {
+    public Version limit(Twinlog db, Subject subject, @Nullable Long most) {
         Steps steps = new Steps();
         (most == null
                         ? steps.update(table, key(subject).and(MAX_CONNECTIONS, Value.NULL))
                         : steps.upsert(table, key(subject).and(MAX_CONNECTIONS, most.longValue())))
                 .quiet();
-        var unused = db.run(steps);
+        return db.run(steps).version();
+    }
+
+    /** @param only null for all subjects */
+    public Stream<Row> rows(Twinlog db, @Nullable Subject only) {
+        return db.reads().list(scan(table, only));
+    }
+
+    static Scan scan(String bySubject, @Nullable Subject only) {
+        return Scan.of(bySubject).prefix(only == null ? Columns.NONE : key(only));
+    }
+
+    /** Those that a connection would have now. Empty if the user is missing or disabled. */
+    public Optional<Rights> rightsOf(Twinlog db, String name, @Nullable String clientId) {
+        User user = new Users(tables, warnings).find(db, List.of(name)).join().get(0);
+        List<Policy> all = new ArrayList<>(find(db, user.groups()).join());
+        all.add(user.policy());
+        return Optional.of(Rights.of(new TopicPattern.Names(name, clientId, user.tenant()), user.roles(), all))
+                .filter(rights -> user.state() == User.State.ENABLED);
     }
 
     /** One policy for each subject. */

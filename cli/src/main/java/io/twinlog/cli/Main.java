@@ -71,6 +71,10 @@ public final class Main {
 
         // Running brokers on one.
         all.put("users", () -> new CommandLine(new UsersCommand()));
+        all.put("permissions", () -> new CommandLine(new PermissionsCommand()));
+        all.put("limits", () -> new CommandLine(new LimitsCommand()));
+        all.put("devices", () -> new CommandLine(new DevicesCommand()));
+        all.put("brokers", () -> new CommandLine(new BrokersCommand()));
         all.put("agent", () -> new CommandLine(new AgentCommand()));
 
         // Measuring one.

@@ -16,11 +16,10 @@ import io.twinlog.protocol.Version;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import java.io.IOException;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -228,8 +227,6 @@ final class UsersCommand {
 
     @Command(name = "list", description = "List the users by name, without their hashes.")
     static final class ListAll extends OnUsers {
-        private static final int ALIGNED_LINES = 1000;
-
         @Option(names = "--tenant", paramLabel = "T", description = "Only this tenant's.")
         @Nullable
         String tenant;
@@ -243,32 +240,21 @@ final class UsersCommand {
 
         @Override
         int run(Twinlog db) throws IOException {
-            Iterator<Listed> found = db.reads()
+            Stream<Listed> found = db.reads()
                     .list(Scan.of(users().table()).from(with("name", prefix)))
                     .map(Listed::of)
                     .takeWhile(user -> user.name().startsWith(prefix))
                     .filter(user -> (tenant == null || tenant.equals(user.tenant()))
-                            && (role == null || user.roles().contains(role)))
-                    .iterator();
-            TextTable text = new TextTable("NAME", "ENABLED", "ROLES", "TENANT", "CLIENT IDS");
-            for (long count = 1; found.hasNext(); count++) {
-                Listed user = found.next();
-                if (options.json()) {
-                    print(Records.json(user));
-                } else {
-                    text.add(
+                            && (role == null || user.roles().contains(role)));
+            return list(
+                    found,
+                    new TextTable("NAME", "ENABLED", "ROLES", "TENANT", "CLIENT IDS"),
+                    user -> Stream.of(
                             user.name(),
                             user.enabled() ? "yes" : "no",
                             String.join(",", user.roles()),
-                            Objects.requireNonNullElse(user.tenant(), ""),
-                            String.join(",", user.clientIds()));
-                }
-                if (count % ALIGNED_LINES == 0 || !found.hasNext()) {
-                    out.print(options.json() ? "" : text.take() + "\n");
-                    flush();
-                }
-            }
-            return ExitCodes.OK;
+                            user.tenant(),
+                            String.join(",", user.clientIds())));
         }
     }
 

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.broker.Broker;
+import io.twinlog.broker.ConnectionListener;
+import io.twinlog.broker.Request;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
@@ -19,7 +22,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -102,6 +107,71 @@ class ClientCommandsTest {
         assertThat(json(twinlog("scan tiers --json").ok())).isEqualTo(json("{\"id\": 1, \"runs\": 1, \"tier\": 7}"));
         assertThat(twinlog("count tiers --from id=1").ok()).isEqualTo("1\n");
         twinlog("table drop tiers").ok();
+    }
+
+    @Test
+    void permissionsAreGivenCheckedAndRemoved() {
+        twinlog("users add ada --roles pumps --generate --tables acl").ok();
+        twinlog("permissions allow plant/%c/# news --role pumps --tables acl").ok();
+        twinlog("permissions deny plant/+/config --publish --all --tables acl").ok();
+
+        assertThat(twinlog("permissions check plant/p1/config --user ada --client p1 --tables acl")
+                        .ok())
+                .isEqualTo("publish: denied\nsubscribe: allowed\n");
+        assertThat(twinlog("permissions allow a/#/b --user ada --tables acl").failed(2))
+                .contains("a/#/b", "after a #");
+        assertThat(twinlog("permissions allow a --tables acl").failed(2)).contains("--role");
+        twinlog("permissions allow a --user ada --role pumps --tables acl").failed(2);
+        assertThat(twinlog("permissions remove news olds --role pumps --tables acl")
+                        .failed(3))
+                .contains("olds");
+        assertThat(twinlog("permissions list --role pumps --json --tables acl").ok())
+                .hasLineCount(4)
+                .contains("news");
+
+        twinlog("permissions remove plant/%c/# news --role pumps --tables acl").ok();
+        twinlog("permissions remove plant/+/config --deny --all --tables acl").ok();
+        twinlog("users change ada --roles= --tables acl").ok();
+        assertThat(twinlog("permissions list --json --tables acl").ok()).isEmpty();
+        assertThat(twinlog("permissions check news --user ada --tables acl").ok())
+                .doesNotContain("allowed");
+    }
+
+    @Test
+    void devicesAreListedCountedAndKicked() {
+        twinlog("brokers init").ok();
+        byte[] key =
+                twinlog("users add ada --tenant acme --generate").ok().strip().getBytes(UTF_8);
+        twinlog("limits set 5 --tenant acme").ok();
+        try (Broker broker = Broker.of("b1", cluster.seatAddresses(), Twinlog::options)
+                .ttl(Duration.ofMinutes(5))
+                .open()) {
+            CompletableFuture<ConnectionListener.Why> closed = new CompletableFuture<>();
+            broker.admit(new Request("pump\n1", "ada", key, "10.0.0.7:4000"), closed::complete)
+                    .join();
+            broker.admit(new Request("valve", "ada", key, null), why -> {}).join();
+
+            assertThat(twinlog("devices list --tenant acme --broker b1 --user ada")
+                            .ok())
+                    .hasLineCount(3)
+                    .contains("10.0.0.7:4000");
+            assertThat(json(twinlog("devices list --prefix pu --json").ok())
+                            .get("client")
+                            .asText())
+                    .isEqualTo("pump\n1");
+            assertThat(List.of("--user", "--tenant", "--broker", "--prefix"))
+                    .allMatch(option -> twinlog("devices list --json " + option + " other")
+                            .ok()
+                            .isEmpty());
+            assertThat(twinlog("limits list").ok()).containsPattern("tenant:acme +5 +2");
+            assertThat(twinlog("permissions allow news --user ada").failed(3)).contains("--force");
+            assertThat(twinlog("devices kick nobody").failed(3)).contains("nobody");
+
+            twinlog("devices kick", "pump\n1").ok();
+            assertThat(closed.join()).isEqualTo(ConnectionListener.Why.KICKED);
+        }
+        twinlog("limits remove --tenant acme").ok();
+        assertThat(twinlog("limits list --json").ok()).isEmpty();
     }
 
     @Test
