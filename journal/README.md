@@ -87,6 +87,8 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [The client: threads, and finding the lock manager](client.md)
 - [The registry](registry.md)
 - [A broker's users: when a connection ends, and who may take its ID](broker-users.md)
+- [A broker's rules: permissions, limits, kicks and sessions](broker-rules.md)
+- [Shared and exclusive queues](shared-queues.md)
 - [What a client sends before its CONNACK](packets-before-the-connack.md)
 - [HTTP as a gateway through the Java client](http-gateway.md)
 - [A node as a library](embedding.md)

@@ -1,0 +1,61 @@
+# A broker's rules: permissions, limits, kicks and sessions
+
+Release 0.5.0 shared only users and client IDs, and only among Artemis brokers. The module `broker` now holds every rule once. The options below were compared on paper, unless they have a figure.
+
+## Where permissions are kept
+
+| option | verdict |
+| --- | --- |
+| A row for each rule, mirrored by each broker | Two million users may each have rules of their own |
+| A row for each rule, scanned at each login | A scan for every admission, and most find nothing |
+| Columns of the user's row | A `put` of the user would erase its denials |
+| **A row for each subject** | One more get in the read of the user. The nodes' filters answer for absent keys |
+
+Reading a role's row with each of its users would make one change cost a read for every user. So a broker reads a shared row once, keeps it, and computes its connections' rights again in memory.
+
+What should a user with no rule be allowed? Everything, at first, or the brokers of 0.5.0 would stop. If that held for each user, losing a role could gain it every topic. If it held for an empty table, so could removing the last rule.
+So an empty list differs from a null, and the first `allow` gives `all` empty lists.
+
+Mosquitto accepts a wide subscription and filters each message. We refuse a filter that is not wholly allowed, since a broker's HTTP hooks cannot filter messages.
+
+## Limits
+
+| option | verdict |
+| --- | --- |
+| One counter, raised by admissions and lowered by releases | A dead broker's lease deletes rows, and lowers no counter |
+| Counting the subject's connections at each admission | A tenant may have a million |
+| A leased row for each place | Finding the last free place takes a scan |
+| **A leased row for each subject and broker, with that broker's whole number** | It reads a row for each broker, for up to 256 admissions at once |
+
+A program cannot sum a scan, and an interactive transaction over 50 brokers' rows would conflict all the time. So a broker raises its number and reads the others in one call, and decides afterwards.
+The first in the serial order sees the room, so two never take the last place. The price is that a refused claim stands for a round trip, and can hide a place that was freed meanwhile.
+
+A device with a limit of one must be able to replace its own dead connection, so the same call reads the ID's owner. A place is given back only after the ID's row has gone. Otherwise a third device could take the place, and the first could still return as a takeover.
+
+## Kicks
+
+A notice in memory is lost in a reset. A disk row that names the connection misses a device whose row is absent, as when its broker is restarting. So a kick names a client ID and a version.
+
+## Sessions
+
+Writing each clean start to disk would put a flush in every admission. The row is written when a session is stored instead, and a clean start writes only if it finds one.
+A list of valid sessions alone would have discarded every session of 0.5.0, so the row lists the stale ones too. Only the ID's owner writes it, so a write that is held up cannot mark a later session stale.
+
+Discarding a stale session at once would have every broker watch every first connection of a fleet. It waits for the device's return or its own expiry.
+
+## Artemis's hooks
+
+| hook | why it does not keep the promise |
+| --- | --- |
+| A security manager | Its verdicts are cached by the user's name, so they cannot depend on the client ID |
+| `beforeSend` | It comes after the address was made, and before the message gets the address that its link names |
+| `beforeMessageRoute` | It comes after diverts |
+| `beforeCreateConsumer`, `beforeCreateQueue` | They do not say who asks |
+| `afterCreateConsumer` | The consumer can already receive |
+
+Every session asks its own `SecurityStore` before each of these, so the plugin wraps that field. It is one more private field. Ending subscriptions and discarding sessions use public methods.
+
+## Users that Twinlog does not know
+
+They are left to other login modules only with `otherUsers`. Release 0.5.0 refused them, so a guest module that is meant for other protocols would have begun to admit any MQTT client.
+Artemis may remember a deleted user for ten seconds, and that must not pass for another module's word.
