@@ -42,6 +42,12 @@ final class CacheWarmer {
     }
 
     void load() {
+        loadStarts();
+        loadLines();
+    }
+
+    /** Waits for memory once. The rest of each block comes with the next load. */
+    void loadStarts() {
         loadLines();
         for (int i = 0; i < blockCount; i++) {
             long block = blocks[i];
@@ -62,7 +68,6 @@ final class CacheWarmer {
             add(block + last);
         }
         blockCount = 0;
-        loadLines();
     }
 
     void add(long address) {

@@ -73,11 +73,16 @@ final class Prefetcher {
     }
 
     void run() {
+        // A loop that does nothing else, so that its misses in the directories overlap.
+        for (int search = 0; search < count; search++) {
+            HashIndex index = tables[search].index;
+            places[search] = index == null ? 0 : index.entryOf(hashes[search]);
+        }
         for (int search = 0; search < count; search++) {
             begin(search);
         }
+        warmer.loadStarts();
         for (int round = 0; round < MAX_ROUNDS && inBuckets.count > 0; round++) {
-            warmer.load();
             searchLines();
         }
         for (int round = 0; round < MAX_ROUNDS && inTrees.count > 0; round++) {
@@ -110,7 +115,7 @@ final class Prefetcher {
             latches[search] = 0;
             inTrees.add(search);
         } else {
-            places[search] = index.bucketOf(hashes[search]);
+            places[search] = HashIndex.bucketIn(places[search], hashes[search]);
             warmer.add(places[search]);
             inBuckets.add(search);
         }
@@ -129,7 +134,7 @@ final class Prefetcher {
         for (int i = 0; i < present; i++) {
             warmer.addBlock(places[numbers[i]]);
         }
-        warmer.load();
+        warmer.loadStarts();
         for (int i = 0; i < present; i++) {
             int sizeClass = Block.sizeClass(places[numbers[i]]);
             if (SizeClass.isIndex(sizeClass)) {
