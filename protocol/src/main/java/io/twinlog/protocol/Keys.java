@@ -114,7 +114,12 @@ public final class Keys {
 
     /** Where the key column of this number starts, counting from zero. */
     public static int columnStart(byte[] key, int column) {
-        int at = 0;
+        return columnStart(key, 0, column);
+    }
+
+    /** The same for a key that starts at {@code offset}. */
+    public static int columnStart(byte[] key, int offset, int column) {
+        int at = offset;
         for (int i = 0; i < column; i++) {
             at = columnEnd(key, at);
         }

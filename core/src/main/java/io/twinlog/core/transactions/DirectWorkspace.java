@@ -29,6 +29,10 @@ public final class DirectWorkspace extends WritingWorkspace {
     private static final int REMEMBERED_LEASES = 4096;
 
     private final LockTable.Probe probe;
+
+    /** The lock table wants a key to start its array. */
+    private final ByteSink lockedKey = new ByteSink();
+
     private @Nullable LockOwner blocker;
 
     private ByteSink records = new ByteSink(0);
@@ -106,7 +110,7 @@ public final class DirectWorkspace extends WritingWorkspace {
             old.writeRaw(undo.array(), imageAt + Integer.BYTES, oldLength);
         } else if (oldLength == TableAccess.BUSY || value == null) {
             undo.truncate(imageAt);
-            checkUnlocked(table, key.array(), key.length());
+            checkUnlocked(table, key);
             return unlatched(oldLength);
         }
         if (writeCount == 0) {
@@ -116,7 +120,7 @@ public final class DirectWorkspace extends WritingWorkspace {
         }
         Writes.appendMemory(records, table.id(), key, bytes, valueLength);
         countWrite(table, key.length(), valueLength, oldLength);
-        checkUnlocked(table, key.array(), key.length());
+        checkUnlocked(table, key);
         return oldLength;
     }
 
@@ -138,6 +142,13 @@ public final class DirectWorkspace extends WritingWorkspace {
         LockOwner holder = probe.holderOf(table.id(), key, keyLength);
         locksSearched += probe.searched();
         return holder != null;
+    }
+
+    private void checkUnlocked(TableRef table, RowKey key) {
+        if (mayHaveLocks(table)) {
+            lockedKey.truncate(0);
+            checkUnlocked(table, lockedKey.writeRaw(key.array(), key.offset(), key.length()).array(), key.length());
+        }
     }
 
     private void checkUnlocked(TableRef table, byte[] key, int keyLength) {

@@ -22,7 +22,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One call of a program: its plan, its arguments and its working memory. A frame serves many calls in turn. Arguments,
+ * One call of a program: its plan, its arguments and its keys. A frame serves many calls in turn. Arguments,
  * found rows and computed values all lie in one sink, in their stored encoding, so that a value is just an offset.
  */
 public final class Frame implements Operation {
@@ -38,30 +38,24 @@ public final class Frame implements Operation {
     static final int MEMOS = 16;
 
     private static final int NOT_FOUND = -1;
-    private static final int SHRINK_ABOVE_BYTES = 16 << 10;
-    private static final int FIRST_STEPS = 16;
-    private static final byte[] NO_BYTES = {};
 
-    ByteSink memory = new ByteSink(256);
+    final ByteSink memory;
 
+    private final Frames shared;
     private final @Nullable RowKey[] keys = new RowKey[MEMOS];
-    private final @Nullable ByteSink[] keyBytes = new ByteSink[MEMOS];
 
-    private final Fingerprint fingerprint = new Fingerprint();
-
-    /** A bit for each memo whose key is built. */
+    // A bit for each memo whose key is built, and for each that was built ahead and serves every run.
     private int builtKeys;
+    private int earlyKeys;
 
     private @Nullable Plan plan;
 
     /** Why there is no plan. */
     private @Nullable RuntimeException problem;
 
-    private int[] arguments = new int[FIRST_STEPS];
+    private int firstArgument;
     private int argumentCount;
-    private int argumentsEnd;
-    private byte[][] rowKeys = new byte[FIRST_STEPS][];
-    private int[] rowValues = new int[FIRST_STEPS];
+    private int argumentBytes;
     private Access caller = Access.OPEN;
     private long examinedBytes;
     private long compiledBytes;
@@ -72,25 +66,22 @@ public final class Frame implements Operation {
 
     private @Nullable ByteSink results;
 
+    Frame(Frames shared) {
+        this.shared = shared;
+        this.memory = shared.memory;
+    }
+
     /** Makes ready to run a call whose arguments have been checked. If its program is at fault, the run says so. */
     public void load(ProgramSource program, Workspace workspace, byte[] array, int offset, int length, Access access) {
-        memory.truncate(0);
-        memory.writeByte(Values.NULL).writeByte(Values.STRING).writeVarLong(0);
-        argumentsEnd = memory.size();
         memory.writeRaw(array, offset, length);
         caller = access;
-        builtKeys = 0;
+        firstArgument = shared.argumentCount;
+        builtKeys = earlyKeys = argumentCount = argumentBytes = 0;
         compiledBytes = 0;
-        argumentCount = 0;
-        plan = null;
-        problem = null;
+        readArguments();
         try {
-            readArguments();
             Plan found = program.planFor(workspace, this);
-            if (found.steps() > rowValues.length) {
-                rowKeys = new byte[found.steps()][];
-                rowValues = new int[found.steps()];
-            }
+            shared.makeRoomFor(found.steps());
             plan = found;
         } catch (RuntimeException e) {
             problem = e;
@@ -99,13 +90,8 @@ public final class Frame implements Operation {
 
     /** Takes whatever has been added to the memory as further arguments. */
     void readArguments() {
-        byte[] array = memory.array();
-        for (; argumentsEnd < memory.size(); argumentsEnd = Values.end(array, argumentsEnd)) {
-            if (argumentCount == arguments.length) {
-                arguments = Arrays.copyOf(arguments, 2 * argumentCount);
-            }
-            arguments[argumentCount++] = argumentsEnd;
-        }
+        argumentBytes += memory.size() - shared.argumentsEnd;
+        argumentCount += shared.readArguments();
     }
 
     int argumentCount() {
@@ -117,15 +103,12 @@ public final class Frame implements Operation {
         compiledBytes += 2 * programBytes;
     }
 
-    /** Runs after each call, since one run can leave tens of MiB here. */
-    public void unload() {
+    /** @param dropsKeys whether the array that its keys lie in is too large to keep */
+    void unload(boolean dropsKeys) {
         plan = null;
         problem = null;
-        if (memory.array().length > SHRINK_ABOVE_BYTES || rowValues.length > SHRINK_ABOVE_BYTES / 64) {
-            memory = new ByteSink(256);
-            arguments = new int[FIRST_STEPS];
-            rowKeys = new byte[FIRST_STEPS][];
-            rowValues = new int[FIRST_STEPS];
+        if (dropsKeys) {
+            Arrays.fill(keys, null);
         }
     }
 
@@ -140,13 +123,19 @@ public final class Frame implements Operation {
         return plan;
     }
 
-    /** Forgets all that a run, or a look ahead, has found. The keys that follow from the arguments alone stay. */
+    /** Takes over the working memory from the last run or look ahead. */
     void rewind(Plan loaded, long newAllowance) {
         forgetRows(loaded.steps());
-        builtKeys &= loaded.earlyKeys();
-        memory.truncate(argumentsEnd);
-        examinedBytes = 0;
+        memory.truncate(shared.argumentsEnd);
+        // The other calls' arguments do not count.
+        examinedBytes = argumentBytes - (long) shared.argumentsEnd;
         allowance = Math.min(newAllowance, Limits.WORKING_BYTES);
+    }
+
+    /** Keeps the keys that have been built, which must follow from the arguments alone, for every run. */
+    void keepKeys() {
+        earlyKeys = builtKeys;
+        shared.earlyKeysEnd = shared.keyBytes.size();
     }
 
     @Override
@@ -155,7 +144,9 @@ public final class Frame implements Operation {
         if (loaded == null) {
             throw Objects.requireNonNull(problem);
         }
-        rewind(loaded, workspace.allowance() == Long.MAX_VALUE ? Long.MAX_VALUE : argumentsEnd + workspace.allowance());
+        rewind(loaded, workspace.allowance() == Long.MAX_VALUE ? Long.MAX_VALUE : argumentBytes + workspace.allowance());
+        builtKeys = earlyKeys;
+        shared.keyBytes.truncate(shared.earlyKeysEnd);
         runningIn = workspace;
         results = result;
         try {
@@ -193,22 +184,14 @@ public final class Frame implements Operation {
         return memo != NO_MEMO && (builtKeys & 1 << memo) != 0 ? keys[memo] : null;
     }
 
-    /** An empty sink in which to build a key. */
+    /** The sink to which to append a key. */
     ByteSink keySink(int memo) {
-        ByteSink sink = memo == NO_MEMO ? null : keyBytes[memo];
-        if (sink == null || sink.array().length > SHRINK_ABOVE_BYTES / MEMOS) {
-            sink = new ByteSink();
-            if (memo != NO_MEMO) {
-                keyBytes[memo] = sink;
-            }
-        }
-        sink.truncate(0);
-        return sink;
+        return memo == NO_MEMO ? new ByteSink() : shared.keyBytes;
     }
 
-    RowKey rememberKey(int memo, ByteSink built, int hash) {
+    RowKey rememberKey(int memo, ByteSink built, int start, int hash) {
         RowKey key = memo == NO_MEMO ? null : keys[memo];
-        key = (key != null ? key : new RowKey(NO_BYTES)).set(built.array(), 0, built.size(), hash);
+        key = (key != null ? key : new RowKey()).set(built.array(), start, built.size() - start, hash);
         if (memo != NO_MEMO) {
             keys[memo] = key;
             builtKeys |= 1 << memo;
@@ -221,35 +204,35 @@ public final class Frame implements Operation {
             throw ErrorCode.BAD_REQUEST.failure(
                     "the program uses argument " + index + " (counting from 0), but " + argumentCount + " were given");
         }
-        return arguments[index];
+        return shared.arguments[firstArgument + index];
     }
 
     /** Notes that a step found the row of this key, with its value at this offset. */
     void found(int step, RowKey rowKey, int valueOffset) {
-        rowValues[step] = valueOffset;
-        rowKeys[step] = rowKey.array();
+        shared.rowValues[step] = valueOffset;
+        shared.rowKeys[step] = rowKey;
         examine(rowKey.length());
     }
 
     void forgetRows(int steps) {
-        Arrays.fill(rowValues, 0, steps, NOT_FOUND);
+        Arrays.fill(shared.rowValues, 0, steps, NOT_FOUND);
     }
 
     boolean isFingerprintOf(int argument, ByteSink results) {
         int given = argument(argument);
         int actual = memory.size();
-        fingerprint.write(results.array(), results.size(), memory);
+        shared.fingerprint.write(results.array(), results.size(), memory);
         byte[] array = memory.array();
         return Arrays.equals(array, given, Values.end(array, given), array, actual, memory.size());
     }
 
     /** Notes that a step found rows, when later steps cannot refer to those. */
     void foundSome(int step) {
-        rowValues[step] = NULL;
+        shared.rowValues[step] = NULL;
     }
 
     boolean hasFound(int step) {
-        return rowValues[step] != NOT_FOUND;
+        return shared.rowValues[step] != NOT_FOUND;
     }
 
     /** The offset of a column of the row that a step found. */
@@ -258,23 +241,24 @@ public final class Frame implements Operation {
             return NULL;
         }
         if (slot < keyColumns) {
-            int at = Keys.columnStart(rowKeys[step], slot);
-            examine(at);
+            RowKey key = shared.rowKeys[step];
+            int at = Keys.columnStart(key.array(), key.offset(), slot);
+            examine(at - key.offset());
             int offset = memory.size();
-            Keys.appendAsValue(rowKeys[step], at, memory);
+            Keys.appendAsValue(key.array(), at, memory);
             return checked(offset);
         }
         examine(2 * (slot - keyColumns));
-        return StoredRow.columnStart(memory.array(), rowValues[step], slot - keyColumns);
+        return StoredRow.columnStart(memory.array(), shared.rowValues[step], slot - keyColumns);
     }
 
     /** The offset of the first column outside the key of the row that a step found. The others follow it. */
     int firstColumn(int step) {
-        return StoredRow.columnStart(memory.array(), rowValues[step], 0);
+        return StoredRow.columnStart(memory.array(), shared.rowValues[step], 0);
     }
 
     long leaseOfRow(int step) {
-        return hasFound(step) ? source(rowValues[step]).readVarLong() : 0;
+        return hasFound(step) ? source(shared.rowValues[step]).readVarLong() : 0;
     }
 
     /** The number of the lease that the value at this offset names, which must be open and the caller's. Zero for a null. */

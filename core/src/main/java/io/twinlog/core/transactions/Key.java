@@ -27,7 +27,7 @@ record Key(ColumnValue[] columns, @Nullable KeyedHash hasher, boolean hashedWhol
         return Arrays.stream(columns).allMatch(column -> column.operand.isKnownEarly());
     }
 
-    /** The key starts its array, and is good until the frame's next run. */
+    /** The key is good until the next run. */
     RowKey build(Frame frame) {
         RowKey known = frame.recallKey(memo);
         return known != null ? known : encode(frame);
@@ -35,19 +35,20 @@ record Key(ColumnValue[] columns, @Nullable KeyedHash hasher, boolean hashedWhol
 
     private RowKey encode(Frame frame) {
         ByteSink key = frame.keySink(memo);
+        int start = key.size();
         int firstLength = 0;
         for (ColumnValue column : columns) {
             int offset = column.evaluate(frame);
             byte[] memory = frame.memory.array();
             // Check the size before copying, because one large argument can be used for every column of the key.
-            checkBytes(key.size() + Values.end(memory, offset) - offset);
+            checkBytes(key.size() - start + Values.end(memory, offset) - offset);
             Keys.append(memory, offset, key);
-            firstLength = firstLength == 0 ? key.size() : firstLength;
+            firstLength = firstLength == 0 ? key.size() - start : firstLength;
         }
-        checkBytes(key.size());
-        int hash =
-                hasher == null ? RowKey.UNHASHED : hasher.tag(key.array(), 0, hashedWhole ? key.size() : firstLength);
-        return frame.rememberKey(memo, key, hash);
+        int length = key.size() - start;
+        checkBytes(length);
+        int hash = hasher == null ? RowKey.UNHASHED : hasher.tag(key.array(), start, hashedWhole ? length : firstLength);
+        return frame.rememberKey(memo, key, start, hash);
     }
 
     private static void checkBytes(int bytes) {

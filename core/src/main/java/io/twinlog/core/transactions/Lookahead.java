@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 public final class Lookahead {
     private static final Logger LOG = NodeLog.of(Lookahead.class);
 
-    /** Building a key ahead of its run may use at most this many bytes, so a wasted guess is cheap. */
+    /** Building a key ahead may use this many bytes, and so may all such keys, so a wasted guess is cheap. */
     private static final long ALLOWANCE = 64 << 10;
 
     private final MemoryTables tables;
@@ -32,12 +32,12 @@ public final class Lookahead {
         this.diskRows = diskRows;
     }
 
-    public void warm(Frame[] frames, int count) {
+    public void warm(Frames frames) {
         // Loading ahead pays only when the cache misses of several calls can overlap.
-        if (count > 1 && !broken) {
+        if (frames.size() > 1 && !broken) {
             try {
-                noteAll(frames, count, false);
-                noteAll(frames, count, true);
+                noteAll(frames, false);
+                noteAll(frames, true);
             } catch (RuntimeException bug) {
                 LOG.error("Loading rows ahead failed unexpectedly, so this worker goes on without it", bug);
                 broken = true;
@@ -47,15 +47,17 @@ public final class Lookahead {
         }
     }
 
-    private void noteAll(Frame[] frames, int count, boolean dependent) {
-        for (int i = 0; i < count; i++) {
-            Plan plan = frames[i].plan();
+    private void noteAll(Frames frames, boolean dependent) {
+        for (int i = 0; i < frames.size() && frames.keyBytes.size() < ALLOWANCE; i++) {
+            Frame frame = frames.get(i);
+            Plan plan = frame.plan();
             try {
                 if (plan != null && !dependent) {
-                    frames[i].rewind(plan, ALLOWANCE);
-                    note(plan.hints().early(), frames[i]);
-                } else if (plan != null && findSources(plan.hints(), frames[i])) {
-                    note(plan.hints().dependent(), frames[i]);
+                    frame.rewind(plan, ALLOWANCE);
+                    note(plan.hints().early(), frame);
+                    frame.keepKeys();
+                } else if (plan != null && plan.hints().sources().length > 0 && findSources(plan, frame)) {
+                    note(plan.hints().dependent(), frame);
                 }
             } catch (Failure | Suspended _) {
                 // The key cannot be built. The real run reports that, if it reaches this step.
@@ -66,8 +68,9 @@ public final class Lookahead {
     }
 
     /** Reads the rows that hold further keys. Returns false if there are none. */
-    private boolean findSources(KeyHints hints, Frame frame) {
-        for (KeyHints.Hint source : hints.sources()) {
+    private boolean findSources(Plan plan, Frame frame) {
+        frame.rewind(plan, ALLOWANCE);
+        for (KeyHints.Hint source : plan.hints().sources()) {
             RowKey key = source.key().build(frame);
             int valueAt = frame.memory.size();
             if (access.peek(tables.table(source.table().id()), key, frame.memory) < 0) {
@@ -75,7 +78,7 @@ public final class Lookahead {
             }
             frame.found(source.step(), key, frame.checked(valueAt));
         }
-        return hints.sources().length > 0;
+        return true;
     }
 
     private void note(KeyHints.Hint[] hints, Frame frame) {

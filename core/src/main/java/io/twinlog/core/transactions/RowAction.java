@@ -78,7 +78,7 @@ record RowAction(
         }
         if (!quiet && existed) {
             Results.beginRow(result, step, table.id())
-                    .writeBytes(rowKey.array(), 0, rowKey.length())
+                    .writeBytes(rowKey.array(), rowKey.offset(), rowKey.length())
                     .writeBytes(frame.memory.array(), oldAt, oldLength);
         } else if (!quiet) {
             Results.writeNoRow(result, step, table.id());

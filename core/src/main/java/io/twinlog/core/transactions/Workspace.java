@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's view of the tables: memory rows at the tail, disk rows as published there. This class only reads;
- * its subclasses write. Every key starts its array, and no key or value is kept past the call that gives it.
+ * its subclasses write. No key or value is kept past the call that gives it.
  *
  * <p>A disk row that has to be fetched is noted and taken as absent, so that one run finds many misses. A run with any
  * {@link #missed miss} means nothing: its caller discards it, fetches, and runs it again.

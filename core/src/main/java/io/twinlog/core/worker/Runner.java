@@ -1,5 +1,7 @@
 package io.twinlog.core.worker;
 
+import io.twinlog.core.transactions.Frames;
+
 import io.twinlog.core.callers.Pool;
 import io.twinlog.core.commit.Gate;
 import io.twinlog.core.commit.Spares;
@@ -17,7 +19,6 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.wire.EncodedCall;
 import java.util.ArrayDeque;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -31,9 +32,6 @@ final class Runner {
     private static final Logger LOG = NodeLog.of(Runner.class);
 
     static final int CALLS = 64;
-
-    /** So many calls are loaded together. Their cache misses overlap, and their frames still stay in the cache. */
-    private static final int FRAMES = 16;
 
     /** No more calls are loaded once their plans take this much, since nothing else pays for a plan that is in use. */
     private static final long LOADED_PLAN_BYTES = 512 << 10;
@@ -68,8 +66,8 @@ final class Runner {
     private final Worker worker;
     private final Workplace place;
     private final DiskRows.Reader diskRows;
-    private final Frame[] frames = Stream.generate(Frame::new).limit(FRAMES).toArray(Frame[]::new);
-    private final ArrayDeque<Call> loading = new ArrayDeque<>(FRAMES);
+    private final Frames frames = new Frames(CALLS);
+    private final ArrayDeque<Call> loading = new ArrayDeque<>(CALLS);
     private final ByteSink result = new ByteSink(1024);
     private final Spares<Answers> spareAnswers;
 
@@ -84,7 +82,6 @@ final class Runner {
 
     private Gate.Entry entry = Gate.Entry.REFUSED;
     private int nextFrame;
-    private int loadedFrames;
     private int heldBatches;
     private long allowance;
     private long nowNanos;
@@ -146,11 +143,11 @@ final class Runner {
         }
         if (calls.isEmpty()) {
             leave(tools);
-        } else if (++groupCalls == GROUP_CALLS || groupWork >= GROUP_WORK || nextFrame == loadedFrames) {
+        } else if (++groupCalls == GROUP_CALLS || groupWork >= GROUP_WORK || nextFrame == frames.size()) {
             endGroup(tools);
             if (entry == Gate.Entry.FREE && place.gate.isShut()) {
                 leave(tools);
-            } else if (nextFrame == loadedFrames) {
+            } else if (nextFrame == frames.size()) {
                 loadNext(tools);
             }
         }
@@ -191,18 +188,17 @@ final class Runner {
 
     /** Gives the first calls their frames, or leaves the gate if none of the rest can run. */
     private void loadNext(@Nullable Bench tools) {
-        for (long planBytes = 0; loading.size() < FRAMES && planBytes < LOADED_PLAN_BYTES && !calls.isEmpty(); ) {
-            Frame frame = frames[loading.size()];
-            load(calls.removeFirst(), tools);
-            planBytes += frame.planBytes();
+        frames.clear();
+        for (long planBytes = 0; planBytes < LOADED_PLAN_BYTES && !calls.isEmpty(); ) {
+            Call call = calls.removeFirst();
+            planBytes += canRun(call, tools) ? load(call, Objects.requireNonNull(tools)) : 0;
         }
         nextFrame = 0;
-        loadedFrames = loading.size();
         while (!loading.isEmpty()) {
             calls.addFirst(loading.removeLast());
         }
-        if (tools != null && loadedFrames > 0) {
-            tools.lookahead.warm(frames, loadedFrames);
+        if (tools != null && frames.size() > 0) {
+            tools.lookahead.warm(frames);
         } else {
             leave(tools);
         }
@@ -213,8 +209,8 @@ final class Runner {
         return nowNanos - blockedSinceNanos >= SPIN_NANOS;
     }
 
-    /** Gives the call the next frame, if these tables can answer it now. */
-    private void load(Call call, @Nullable Bench tools) {
+    /** Returns false, having dealt with the call, unless these tables can answer it now. */
+    private boolean canRun(Call call, @Nullable Bench tools) {
         EncodedCall encoded = call.encoded;
         boolean wantsCurrent = !encoded.isStaleRead() || call.mustBeCurrent;
         if (call.isOrphan()) {
@@ -223,35 +219,42 @@ final class Runner {
             call.session.intake.refuse(call, NOT_CAUGHT_UP);
         } else if (tools.writing == null && wantsCurrent && !tools.memory.equals(call.currentIn)) {
             worker.parked.awaitCurrent(call, tools.memory);
-        } else if (call.operation != null) {
-            loading.add(call);
         } else {
+            return true;
+        }
+        return false;
+    }
+
+    /** Gives the call the next frame, and returns the size of its plan. */
+    private long load(Call call, Bench tools) {
+        loading.add(call);
+        Frame frame = frames.add();
+        if (call.operation == null) {
+            EncodedCall encoded = call.encoded;
             allow(call, tools.reader);
-            frames[loading.size()].load(
+            frame.load(
                     Objects.requireNonNull(call.program),
                     tools.reader,
                     encoded.array(),
                     encoded.argumentsAt(),
                     encoded.argumentsLength(),
                     call.session.link().access());
-            loading.add(call);
         }
+        return frame.planBytes();
     }
 
     /** Returns false, with the call undone and still first, if it met a latch. */
     private boolean runFirst(Bench tools) {
         Call call = calls.removeFirst();
-        Frame frame = frames[nextFrame++];
+        Frame frame = frames.get(nextFrame++);
         Intake intake = call.session.intake;
         if (intake.isShed(call, nowNanos)) {
-            frame.unload();
             return true;
         }
         Workspace workspace;
         try {
             workspace = workspaceFor(call, frame, tools);
         } catch (Failure gone) {
-            frame.unload();
             intake.refuse(call, gone);
             return true;
         }
@@ -270,7 +273,6 @@ final class Runner {
             nextFrame--;
             return false;
         }
-        frame.unload();
         result.clear();
         return true;
     }
@@ -451,9 +453,7 @@ final class Runner {
                 held.handTo(tools.writing.manager.tail());
             }
         }
-        for (int i = nextFrame; i < loadedFrames; i++) {
-            frames[i].unload();
-        }
+        frames.clear();
         answers = null;
         groupCalls = 0;
         entry = Gate.Entry.REFUSED;
