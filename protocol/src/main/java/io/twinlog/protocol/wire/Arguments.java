@@ -10,10 +10,23 @@ import io.twinlog.protocol.Values;
 final class Arguments {
     private Arguments() {}
 
-    static void check(ByteSource arguments) {
+    /** Short strings and whole numbers take no object to check. */
+    static void check(byte[] array, int start, int end) {
         int count = 0;
-        for (; arguments.hasRemaining(); count++) {
-            checkValue(arguments);
+        for (int at = start; at < end; count++) {
+            int length = Values.hasLength(array[at]) && at + 1 < end ? array[at + 1] : -1;
+            if (length >= 0 && length <= end - at - 2) {
+                if (array[at] == Values.STRING) {
+                    Texts.requireUtf8(array, at + 2, at + 2 + length);
+                }
+                at += 2 + length;
+            } else if (array[at] == Values.INT64 && Long.BYTES < end - at) {
+                at += 1 + Long.BYTES;
+            } else {
+                ByteSource in = new ByteSource(array, at, end - at);
+                checkValue(in);
+                at = in.position();
+            }
         }
         Failure.checkLimit(count, Limits.ARGUMENTS, "arguments");
     }

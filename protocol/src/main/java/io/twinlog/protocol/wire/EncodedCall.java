@@ -176,7 +176,7 @@ public final class EncodedCall {
         Failure.checkLimit(timeoutMs, Limits.CALL_TIMEOUT_MS, "ms as a call's timeout");
         if (hasProgram()) {
             Failure.checkLimit(argumentsLength(), Limits.REQUEST_BYTES, "bytes in a request");
-            Arguments.check(new ByteSource(array, argumentsAt, argumentsLength()));
+            Arguments.check(array, argumentsAt, end);
         } else {
             Failure.checkLimit(argumentsLength(), Wire.PLAIN_COMMAND_BYTES, "bytes in a command");
         }
