@@ -147,7 +147,10 @@ public final class DirectWorkspace extends WritingWorkspace {
     private void checkUnlocked(TableRef table, RowKey key) {
         if (mayHaveLocks(table)) {
             lockedKey.truncate(0);
-            checkUnlocked(table, lockedKey.writeRaw(key.array(), key.offset(), key.length()).array(), key.length());
+            checkUnlocked(
+                    table,
+                    lockedKey.writeRaw(key.array(), key.offset(), key.length()).array(),
+                    key.length());
         }
     }
 

@@ -7,7 +7,6 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
-import io.twinlog.protocol.Fingerprint;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.MalformedException;
@@ -81,7 +80,7 @@ public final class Frame implements Operation {
         readArguments();
         try {
             Plan found = program.planFor(workspace, this);
-            shared.makeRoomFor(found.steps());
+            shared.makeRoomFor(found);
             plan = found;
         } catch (RuntimeException e) {
             problem = e;
@@ -112,11 +111,6 @@ public final class Frame implements Operation {
         }
     }
 
-    /** About what its plan takes of the heap. */
-    public long planBytes() {
-        return plan == null ? 0 : plan.heapBytes();
-    }
-
     /** Null if the program is at fault. */
     @Nullable
     Plan plan() {
@@ -144,7 +138,9 @@ public final class Frame implements Operation {
         if (loaded == null) {
             throw Objects.requireNonNull(problem);
         }
-        rewind(loaded, workspace.allowance() == Long.MAX_VALUE ? Long.MAX_VALUE : argumentBytes + workspace.allowance());
+        rewind(
+                loaded,
+                workspace.allowance() == Long.MAX_VALUE ? Long.MAX_VALUE : argumentBytes + workspace.allowance());
         builtKeys = earlyKeys;
         shared.keyBytes.truncate(shared.earlyKeysEnd);
         runningIn = workspace;

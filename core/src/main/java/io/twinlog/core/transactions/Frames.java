@@ -5,6 +5,9 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Fingerprint;
 import io.twinlog.protocol.Values;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 
 /**
  * The frames of the calls that one worker loads together, and the memory that they share. Their arguments and keys lie
@@ -35,6 +38,8 @@ public final class Frames {
     int[] rowValues = new int[KEPT_STEPS];
 
     private final Frame[] frames;
+    private final Set<Plan> plans = Collections.newSetFromMap(new IdentityHashMap<>(4));
+    private long planBytes;
     private int size;
 
     public Frames(int capacity) {
@@ -72,11 +77,19 @@ public final class Frames {
         return added;
     }
 
-    void makeRoomFor(int steps) {
-        if (steps > rowValues.length) {
-            rowKeys = new RowKey[steps];
-            rowValues = new int[steps];
+    void makeRoomFor(Plan plan) {
+        if (plans.add(plan)) {
+            planBytes += plan.heapBytes();
+            if (plan.steps() > rowValues.length) {
+                rowKeys = new RowKey[plan.steps()];
+                rowValues = new int[plan.steps()];
+            }
         }
+    }
+
+    /** About what the plans of the loaded calls take of the heap. */
+    public long planBytes() {
+        return planBytes;
     }
 
     /** Unloads every call, and lets go of the tens of MiB that one run can leave here. */
@@ -94,6 +107,7 @@ public final class Frames {
         memory.clear(KEPT_BYTES);
         memory.writeByte(Values.NULL).writeByte(Values.STRING).writeVarLong(0);
         argumentsEnd = memory.size();
-        size = argumentCount = earlyKeysEnd = 0;
+        plans.clear();
+        planBytes = size = argumentCount = earlyKeysEnd = 0;
     }
 }

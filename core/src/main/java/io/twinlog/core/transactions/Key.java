@@ -47,7 +47,8 @@ record Key(ColumnValue[] columns, @Nullable KeyedHash hasher, boolean hashedWhol
         }
         int length = key.size() - start;
         checkBytes(length);
-        int hash = hasher == null ? RowKey.UNHASHED : hasher.tag(key.array(), start, hashedWhole ? length : firstLength);
+        int hash =
+                hasher == null ? RowKey.UNHASHED : hasher.tag(key.array(), start, hashedWhole ? length : firstLength);
         return frame.rememberKey(memo, key, start, hash);
     }
 

@@ -1,7 +1,5 @@
 package io.twinlog.core.worker;
 
-import io.twinlog.core.transactions.Frames;
-
 import io.twinlog.core.callers.Pool;
 import io.twinlog.core.commit.Gate;
 import io.twinlog.core.commit.Spares;
@@ -11,6 +9,7 @@ import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.transactions.DirectWorkspace;
 import io.twinlog.core.transactions.Frame;
+import io.twinlog.core.transactions.Frames;
 import io.twinlog.core.transactions.LockingWorkspace;
 import io.twinlog.core.transactions.Workspace;
 import io.twinlog.protocol.ByteSink;
@@ -189,9 +188,11 @@ final class Runner {
     /** Gives the first calls their frames, or leaves the gate if none of the rest can run. */
     private void loadNext(@Nullable Bench tools) {
         frames.clear();
-        for (long planBytes = 0; planBytes < LOADED_PLAN_BYTES && !calls.isEmpty(); ) {
+        while (frames.planBytes() < LOADED_PLAN_BYTES && !calls.isEmpty()) {
             Call call = calls.removeFirst();
-            planBytes += canRun(call, tools) ? load(call, Objects.requireNonNull(tools)) : 0;
+            if (canRun(call, tools)) {
+                load(call, Objects.requireNonNull(tools));
+            }
         }
         nextFrame = 0;
         while (!loading.isEmpty()) {
@@ -225,8 +226,8 @@ final class Runner {
         return false;
     }
 
-    /** Gives the call the next frame, and returns the size of its plan. */
-    private long load(Call call, Bench tools) {
+    /** Gives the call the next frame. */
+    private void load(Call call, Bench tools) {
         loading.add(call);
         Frame frame = frames.add();
         if (call.operation == null) {
@@ -240,7 +241,6 @@ final class Runner {
                     encoded.argumentsLength(),
                     call.session.link().access());
         }
-        return frame.planBytes();
     }
 
     /** Returns false, with the call undone and still first, if it met a latch. */
