@@ -1,19 +1,16 @@
 import assert from "node:assert/strict";
-import { execFile, execFileSync, spawn } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
-import { join, resolve } from "node:path";
+import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import mqtt from "mqtt";
 
-export const root = resolve(import.meta.dirname, "../..");
-
-/** An unpacked tarball, or a build of the checkout. */
-const home =
-  process.env.TWINLOG_HOME ?? execFileSync(join(root, "scripts/build-if-changed"), { encoding: "utf8" }).trim();
+/** The unpacked tarball. */
+export const home = process.env.TWINLOG_HOME ?? assert.fail("TWINLOG_HOME is not set; run scripts/test-brokers");
 
 /**
  * Waits for a condition, with patience enough for a crowded machine.

@@ -47,7 +47,7 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     const startTwinlog = async () => {
       await site.up(1);
       await site.startAgent("rabbit", "--http", `127.0.0.1:${agentPort}`);
-      await site.twinlog("users import - --format artemis", "ada=key\nbob=key\ncat=pä s+;%&\n");
+      await site.twinlog("users import - --format artemis --encoding UTF-8", "ada=key\nbob=key\ncat=pä s+;%&\n");
       await site.twinlog("put mqtt_policies subject=user:bob publish=own/%c/# subscribe=own/%c/#,v1.2/+");
     };
     await Promise.all([startRabbitMq(agentPort), startTwinlog()]);

@@ -3,7 +3,7 @@ import { execFileSync } from "node:child_process";
 import { createConnection } from "node:net";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
-import { freePort, root, Site, until } from "./harness.js";
+import { freePort, home, Site, until } from "./harness.js";
 
 describe("Aedes, Artemis and the Python example on one cluster", { timeout: 900_000 }, () => {
   const site = new Site();
@@ -22,15 +22,21 @@ describe("Aedes, Artemis and the Python example on one cluster", { timeout: 900_
     await Promise.all([
       startAgents(),
       site
-        .start([join(root, "adapters/aedes/src/main.js"), "--socket", site.socketOf("aedes"), "--port", `${aedes}`])
+        .start([
+          join(import.meta.dirname, "../aedes/src/main.js"),
+          "--socket",
+          site.socketOf("aedes"),
+          "--port",
+          `${aedes}`,
+        ])
         .printed("listening"),
       site
-        .start([join(root, "examples/artemis/run"), "artemis", `${artemis}`])
+        .start([join(home, "examples/artemis/run"), "artemis", `${artemis}`])
         .printed("Artemis is listening")
         .then((broker) => broker.printed("Twinlog admits")),
     ]);
     await site
-      .start([join(root, "examples/agent/broker.py"), site.socketOf("python"), `${python}`])
+      .start([join(home, "examples/agent/broker.py"), site.socketOf("python"), `${python}`])
       .printed("listening");
   });
 

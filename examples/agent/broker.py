@@ -46,9 +46,7 @@ class Agent:
         pause = 0.0
         while True:
             with contextlib.suppress(OSError, asyncio.IncompleteReadError):
-                reader, self.writer = await asyncio.open_unix_connection(
-                    path, limit=1 << 24
-                )
+                reader, self.writer = await asyncio.open_unix_connection(path, limit=1 << 24)
                 pause = 0.0
                 for device in self.devices.values():
                     self.resume(device)
@@ -77,9 +75,7 @@ class Agent:
             elif message["event"] == "rights":
                 device.ticket = message["ticket"]
 
-    async def admit(
-        self, device: Device, client: str, user: str, password: str
-    ) -> bool:
+    async def admit(self, device: Device, client: str, user: str, password: str) -> bool:
         admitted: asyncio.Future[bool] = asyncio.Future()
 
         # The next line may be an event for the device, so it is listed at once.

@@ -3,16 +3,18 @@
 
 Usage: lease.py http://127.0.0.1:7101
 """
+
 import json
 import sys
 import time
+from typing import Any
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
 node = sys.argv[1]
 
 
-def call(method, path, body=None, attempts=5):
+def call(method: str, path: str, body: object = None, attempts: int = 5) -> Any:
     """Sends a request, and sends it again only when Twinlog says that this is safe."""
     data = None if body is None else json.dumps(body).encode()
     try:
