@@ -16,6 +16,9 @@ public interface Store {
     /** Writes finish in order; several may share a flush. With {@code sync}, this and all before it are durable. */
     void write(WriteBatch batch, boolean sync, Runnable done);
 
+    /** Lets the log's store keep later writes in files of feature level 5, until it is reopened or set aside. */
+    default void useRedoLog() {}
+
     /** Reads see every write that had finished when they were asked for. They may finish in any order. */
     void get(List<byte[]> keys, Consumer<List<Optional<byte[]>>> done);
 

@@ -32,6 +32,7 @@ final class Database implements AutoCloseable {
 
     private static final int CHANGE_BYTES = 32;
 
+    private final Path home;
     private final StoreKind kind;
     private final RocksOptions options;
     private final SyncMark mark;
@@ -42,14 +43,22 @@ final class Database implements AutoCloseable {
     private final @Nullable Reclaimer reclaimer;
 
     private boolean allSynced;
+    private @Nullable RedoLog redo;
+
+    /** What the redo log held at the opening, until that has been replayed. */
+    private RedoLog.Tail tail;
 
     private Database(
-            StoreKind kind, RocksOptions options, SyncMark mark, byte[] seal, RocksDB rocks, boolean writable) {
-        this.seal = seal;
+            Path home, StoreKind kind, RocksOptions options, SyncMark mark, boolean writable) throws IOException, RocksDBException {
+        this.home = home;
         this.kind = kind;
         this.options = options;
         this.mark = mark;
-        this.rocks = rocks;
+        seal = kind == StoreKind.LOG ? WriteAheadFile.sealOf(home) : new byte[0];
+        tail = kind == StoreKind.LOG ? RedoLog.read(home, mark) : RedoLog.Tail.NONE;
+        rocks = writable
+                ? RocksDB.open(options.options(), home.toString())
+                : RocksDB.openReadOnly(options.readOnly(), home.toString());
         reclaimer = writable && kind == StoreKind.TABLES ? new Reclaimer(rocks) : null;
     }
 
@@ -66,7 +75,34 @@ final class Database implements AutoCloseable {
     /** Replays the write-ahead log up to its first bad record, after a dry run that leaves damaged files as they are. */
     static Database open(Path folder, StoreKind kind, long memoryBytes) throws IOException {
         openToRead(folder, kind, memoryBytes).close();
-        return open(folder, kind, new RocksOptions(kind, memoryBytes), true);
+        Database database = open(folder, kind, new RocksOptions(kind, memoryBytes), true);
+        try {
+            database.replay();
+            return database;
+        } catch (IOException e) {
+            database.close();
+            throw e;
+        }
+    }
+
+    /** Confirmed writes that RocksDB's files may lack. There are none unless the database is open only to be read. */
+    WriteBatch toReplay() {
+        return tail.isNeededAfter(rocks.getLatestSequenceNumber()) ? tail.writes() : new WriteBatch();
+    }
+
+    private void replay() throws IOException {
+        WriteBatch writes = toReplay();
+        if (!writes.changes().isEmpty()) {
+            write(List.of(writes), true);
+        }
+        tail = RedoLog.Tail.NONE;
+    }
+
+    /** From now on release 0.5 must not open the folder, since it would miss writes after a power cut. */
+    void useRedoLog() throws IOException {
+        if (redo == null) {
+            redo = RedoLog.open(home);
+        }
     }
 
     /** Changes no file. Throws a {@link DamageException} unless all that was synced is there. */
@@ -94,11 +130,7 @@ final class Database implements AutoCloseable {
         Database database = null;
         try {
             mark = new SyncMark(folder);
-            byte[] seal = kind == StoreKind.LOG ? WriteAheadFile.sealOf(folder) : new byte[0];
-            RocksDB rocks = writable
-                    ? RocksDB.open(options.options(), folder.toString())
-                    : RocksDB.openReadOnly(options.readOnly(), folder.toString());
-            database = new Database(kind, options, mark, seal, rocks, writable);
+database = new Database(folder, kind, options, mark, writable);
             return database;
         } catch (RocksDBException e) {
             throw DamageException.from(e);
@@ -116,6 +148,9 @@ final class Database implements AutoCloseable {
         try {
             int notes = kind == StoreKind.TABLES ? Reclaimer.notes(rocks).size() : 0;
             mark.checkReached(rocks.getLatestSequenceNumber(), notes);
+            if (!tail.whole() || tail.base() > rocks.getLatestSequenceNumber()) {
+                throw new DamageException(folder.resolve(RedoLog.FILE) + " is damaged, or does not continue the log");
+            }
             WriteAheadFile.checkAll(folder, seal, mark.isReliable());
         } catch (RocksDBException e) {
             throw DamageException.from(e);
@@ -134,6 +169,14 @@ final class Database implements AutoCloseable {
                     add(change, joined);
                 }
             }
+            // Writes that need no sync go there too, or a replay could undo a part of one.
+            if (redo != null && redo.append(batches, rocks.getLatestSequenceNumber() + joined.count())) {
+                rocks.write(how, joined);
+                return;
+            }
+            if (redo != null && redo.stop()) {
+                rocks.syncWal();
+            }
             rocks.write(kind == StoreKind.LOG ? how.setSync(sync) : how.setDisableWAL(true), joined);
             // Read the sequence number before the flush. The reclaimer writes from another thread, and the flush may
             // not cover its later writes.
@@ -144,8 +187,11 @@ final class Database implements AutoCloseable {
                 }
             }
             if (sync) {
-                mark.advance(written);
+                mark.advance(written, redo != null);
                 allSynced = true;
+                if (redo != null) {
+                    redo.restart(written);
+                }
             }
         } catch (RocksDBException e) {
             throw DamageException.from(e);
@@ -299,5 +345,8 @@ final class Database implements AutoCloseable {
         rocks.close();
         options.close();
         mark.close();
+        if (redo != null) {
+            redo.close();
+        }
     }
 }

@@ -84,6 +84,7 @@ final class RocksOptions implements AutoCloseable {
                 .setMaxBackgroundJobs(kind == StoreKind.TABLES ? 4 : 2)
                 // Without this, a large file's last sync holds up the disk log's on the same device.
                 .setBytesPerSync(1 << 20)
+                .setWalBytesPerSync(1 << 20)
                 .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
                 .setAvoidFlushDuringShutdown(true)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)

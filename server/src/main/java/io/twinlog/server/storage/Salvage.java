@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
  */
 final class Salvage implements AutoCloseable {
     /** @param whole whether it holds all that was synced, as far as opening and verifying it can tell */
-    private record Candidate(Path path, Database database, boolean whole) {}
+    private record Candidate(Path path, RedoneRows rows, boolean whole) {}
 
     /**
      * The tables hold the entries up to {@code applied}, and the log continues them to {@code reach}.
@@ -121,36 +121,34 @@ final class Salvage implements AutoCloseable {
             opened.getLast().verify();
             if (kind == StoreKind.LOG) {
                 // Verifying skips the files that hold a log's values.
-                var _ = headOf(opened.getLast());
+                var _ = headOf(new RedoneRows(opened.getLast()));
             }
-            return new Candidate(path, opened.getLast(), true);
+            return new Candidate(path, new RedoneRows(opened.getLast()), true);
         } catch (DamageException damage) {
             Database remains = Database.openRemains(path, kind, memoryBytes);
             opened.add(remains);
             if (kind == StoreKind.TABLES) {
                 remains.verify();
             } else {
-                var _ = headOf(remains);
+                var _ = headOf(new RedoneRows(remains));
             }
             notes.add(path + " is damaged, and what is left of it can be used: " + damage.getMessage() + ".");
-            return new Candidate(path, remains, false);
+            return new Candidate(path, new RedoneRows(remains), false);
         }
     }
 
     private static Pair pair(Candidate tables, Candidate log) throws IOException {
-        long applied = get(tables.database(), RestoreMark.appliedKey())
+        long applied = tables.rows().get(RestoreMark.appliedKey())
                 .map(RestoreMark::appliedIndex)
                 .orElse(0L);
         long reach = applied;
         try {
             // A node reads this entry too, to see that the log continues its tables.
-            var _ = get(log.database(), RestoreMark.entryKey(applied));
-            while (get(log.database(), RestoreMark.entryKey(reach + 1)).isPresent()) {
+            var _ = log.rows().get(RestoreMark.entryKey(applied));
+            while (log.rows().get(RestoreMark.entryKey(reach + 1)).isPresent()) {
                 reach++;
             }
-            boolean gap = !log.database()
-                    .scan(RestoreMark.entryKey(reach + 1), RestoreMark.entryKey(Long.MAX_VALUE), 1, 1, null)
-                    .rows()
+            boolean gap = !log.rows().scan(RestoreMark.entryKey(reach + 1), RestoreMark.entryKey(Long.MAX_VALUE), 1)
                     .isEmpty();
             return new Pair(tables, log, applied, reach, log.whole() && !gap, gap);
         } catch (DamageException damage) {
@@ -164,13 +162,13 @@ final class Salvage implements AutoCloseable {
         try (Database copy = Database.open(path, StoreKind.LOG, memoryBytes)) {
             for (long index = pair.applied(); pair.reach() > pair.applied() && index <= pair.reach(); index++) {
                 byte[] key = RestoreMark.entryKey(index);
-                Optional<byte[]> entry = get(pair.log().database(), key);
+                Optional<byte[]> entry = pair.log().rows().get(key);
                 if (entry.isPresent()) {
                     copy.write(List.of(new WriteBatch().put(key, entry.get())), false);
                 }
             }
             WriteBatch head = new WriteBatch();
-            headOf(pair.log().database()).forEach(row -> head.put(row.key(), row.value()));
+            headOf(pair.log().rows()).forEach(row -> head.put(row.key(), row.value()));
             copy.write(List.of(head), true);
         }
         notes.add("The log in " + pair.log().path() + " can be read up to entry " + pair.reach() + ".");
@@ -178,13 +176,8 @@ final class Salvage implements AutoCloseable {
     }
 
     /** What a log holds before its entries, such as the node's identity. */
-    private static List<StoredRow> headOf(Database log) throws IOException {
-        return log.scan(new byte[0], RestoreMark.entryKey(0), Integer.MAX_VALUE, Integer.MAX_VALUE, null)
-                .rows();
-    }
-
-    private static Optional<byte[]> get(Database database, byte[] key) throws IOException {
-        return database.get(List.of(key), Long.MAX_VALUE).getFirst();
+    private static List<StoredRow> headOf(RedoneRows log) throws IOException {
+        return log.scan(new byte[0], RestoreMark.entryKey(0), Integer.MAX_VALUE);
     }
 
     private void use(StoreFolder folder, Path database) throws IOException {

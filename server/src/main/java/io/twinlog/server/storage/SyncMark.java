@@ -20,6 +20,9 @@ final class SyncMark implements AutoCloseable {
     /** That byte. Release 0.4 wrote 1, and did not sync its mark. */
     private static final byte IS_SYNCED = 2;
 
+    /** It is synced, and later writes may have been confirmed from a {@link RedoLog}. */
+    private static final byte HAS_REDO_LOG = 3;
+
     private final FileChannel file;
     private final ByteBuffer content = ByteBuffer.allocateDirect(OLD_BYTES + 1);
 
@@ -29,11 +32,15 @@ final class SyncMark implements AutoCloseable {
     }
 
     void advance(long sequence) throws IOException {
+        advance(sequence, false);
+    }
+
+    void advance(long sequence, boolean hasRedoLog) throws IOException {
         file.write(
                 content.clear()
                         .putLong(sequence)
                         .putLong(~sequence)
-                        .put(IS_SYNCED)
+                        .put(hasRedoLog ? HAS_REDO_LOG : IS_SYNCED)
                         .flip(),
                 0);
         file.force(false);
@@ -47,7 +54,7 @@ final class SyncMark implements AutoCloseable {
     /** @param notes how many the {@link Reclaimer} has. An old mark may count their removal, which was not synced. */
     void checkReached(long recovered, int notes) throws IOException {
         int bytes = read();
-        boolean whole = bytes >= OLD_BYTES && content.getLong(0) == ~content.getLong(Long.BYTES);
+        boolean whole = isWhole(bytes);
         // A power cut during the first write can leave zeros.
         if (!whole && IntStream.range(0, bytes).anyMatch(index -> content.get(index) != 0)) {
             throw new DamageException(
@@ -61,7 +68,20 @@ final class SyncMark implements AutoCloseable {
 
     /** False if a power cut may have left it behind what was confirmed, or if there is none. */
     boolean isReliable() throws IOException {
-        return read() > OLD_BYTES && content.get(OLD_BYTES) == IS_SYNCED;
+        return read() > OLD_BYTES && content.get(OLD_BYTES) >= IS_SYNCED;
+    }
+
+    boolean hasRedoLog() throws IOException {
+        return read() > OLD_BYTES && content.get(OLD_BYTES) == HAS_REDO_LOG;
+    }
+
+    /** Zero if there is no sound mark. */
+    long sequence() throws IOException {
+        return isWhole(read()) ? content.getLong(0) : 0;
+    }
+
+    private boolean isWhole(int bytes) {
+        return bytes >= OLD_BYTES && content.getLong(0) == ~content.getLong(Long.BYTES);
     }
 
     private int read() throws SuspectFilesException {

@@ -790,5 +790,9 @@ public final class DiskSide {
         context.ports
                 .logStore()
                 .write(new WriteBatch().put(LogKeys.IDENTITY, stored.encode()), true, life.during(done));
+        // An older release reads that identity first, and refuses the folder.
+        if (storedLevel >= FeatureLevel.RELEASE_0_6) {
+            context.ports.logStore().useRedoLog();
+        }
     }
 }
