@@ -35,6 +35,7 @@ final class AbsentKeys {
     private static final int BEST_KEYS_PER_WORD = 2;
     private static final int MOST_KEYS_PER_WORD_AT_FIRST = 5;
     private static final int MOST_KEYS_PER_WORD = 8;
+    private static final int KEYS_PER_WORD_TO_GROW = 4;
 
     /** A table with too many keys is scanned again only after its misses have cost this many times as much. */
     private static final int TOO_LARGE_PENALTY = 64;
@@ -61,6 +62,8 @@ final class AbsentKeys {
         long publishedAtStart;
         /** The keys that the filter has taken, and the deletes that have made it less exact. */
         long load;
+
+        long deletes;
 
         Table(int id) {
             this.id = id;
@@ -152,7 +155,17 @@ final class AbsentKeys {
                 || filter.add(hasher.tag(write.array(), write.keyOffset(), write.keyLength()))) {
             table.load++;
         }
-        if (table.next == null && table.load > (long) MOST_KEYS_PER_WORD * filter.wordCount()) {
+        table.deletes += write.valueLength() == Writes.NONE ? 1 : 0;
+        // A table that is being loaded would otherwise be scanned again each time that it outgrew its filter.
+        long moreWords = Math.min(3L * filter.wordCount(), mostWords - words);
+        if (table.next == null
+                && table.load - 2 * table.deletes > (long) KEYS_PER_WORD_TO_GROW * filter.wordCount()
+                && moreWords >= Math.max(FIRST_WORDS, filter.wordCount() / 2)) {
+            words += moreWords;
+            table.filter = new KeyFilter((int) moreWords, filter);
+            table.wantedWords = table.filter.wordCount();
+            complete.put(table.id, table.filter);
+        } else if (table.next == null && table.load > (long) MOST_KEYS_PER_WORD * filter.wordCount()) {
             drop(table);
         }
     }
@@ -173,6 +186,7 @@ final class AbsentKeys {
         table.filter = null;
         table.next = null;
         table.load = 0;
+        table.deletes = 0;
         due.remove(table);
         request = request != null && request.table.equals(table) ? null : request;
     }
@@ -212,7 +226,7 @@ final class AbsentKeys {
             }
         }
         words += wordCount;
-        table.filter = new KeyFilter(wordCount);
+        table.filter = new KeyFilter(wordCount, null);
         table.publishedAtStart = published;
         table.next = DiskKeys.tableStart(table.id);
         return table.next;

@@ -1,5 +1,6 @@
 package io.twinlog.core.disk;
 
+import org.jspecify.annotations.Nullable;
 /** A Bloom filter of the hashes of keys. All the bits of a key lie in one word, so a test waits for memory only once. */
 final class KeyFilter {
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
@@ -7,12 +8,16 @@ final class KeyFilter {
 
     private final long[] words;
 
-    KeyFilter(int wordCount) {
-        words = new long[wordCount];
+    /** The smaller filter that holds the earlier keys. */
+    private final @Nullable KeyFilter outgrown;
+
+    KeyFilter(int wordCount, @Nullable KeyFilter outgrown) {
+        this.words = new long[wordCount];
+        this.outgrown = outgrown;
     }
 
     int wordCount() {
-        return words.length;
+        return words.length + (outgrown == null ? 0 : outgrown.wordCount());
     }
 
     /** Returns false if it seemed to be there already. */
@@ -24,7 +29,7 @@ final class KeyFilter {
 
     boolean mayHold(int hash) {
         long bits = bitsOf(hash);
-        return (words[wordOf(hash)] & bits) == bits;
+        return (words[wordOf(hash)] & bits) == bits || (outgrown != null && outgrown.mayHold(hash));
     }
 
     private int wordOf(int hash) {
