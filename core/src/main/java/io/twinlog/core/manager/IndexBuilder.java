@@ -1,5 +1,9 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.state.TableRef;
+import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.transactions.IndexBackfill;
 import io.twinlog.core.transactions.SchemaChanges;
@@ -14,16 +18,32 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
-/** Fills the indexes that are being built, one at a time and a page at a time. A new lock manager goes on from the last note. */
+/** Fills the indexes that are being built, one at a time and page by page. A new lock manager goes on from the last note. */
 final class IndexBuilder {
     private static final Logger LOG = NodeLog.of(IndexBuilder.class);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** Pages of a disk table are read while earlier ones commit. */
+    private static final int DISK_PAGES_AT_ONCE = 8;
+
+    /** A page that is on its way, or has ended before an earlier one. */
+    private static final class Page {
+        final IndexBackfill backfill;
+        boolean ended;
+        Optional<Reply.Failed> failure = Optional.empty();
+
+        Page(IndexBackfill backfill) {
+            this.backfill = backfill;
+        }
+    }
+
+    private final Deque<Page> pages = new ArrayDeque<>();
     private final EngineContext context;
     private final OwnCalls ownCalls;
     private final Notes progress;
     private long idleAtRevision = -1;
-    private boolean running;
+    private boolean finishing;
+    private int pagesAtOnce;
     private long notBeforeNanos;
     private int indexId;
     private byte @Nullable [] after;
@@ -38,8 +58,18 @@ final class IndexBuilder {
 
     /** The nanoseconds until it has more to do. */
     long waitNanos(long nowNanos) {
-        boolean idle = running || context.memory().schema().revision() == idleAtRevision;
+        boolean idle = finishing || !mayBeginPage() || context.memory().schema().revision() == idleAtRevision;
         return idle ? Long.MAX_VALUE : Math.max(0, notBeforeNanos - nowNanos);
+    }
+
+    private boolean mayBeginPage() {
+        return pages.isEmpty()
+                || (pages.size() < pagesAtOnce && counts(pages.getFirst()) && pages.getLast().backfill.next() != null);
+    }
+
+    /** A page begins where an early run of the last one ended. If that ran again and ended elsewhere, the page is void. */
+    private boolean counts(Page page) {
+        return verdict == null && page.backfill.continues(indexId, after);
     }
 
     void poll(long nowNanos) {
@@ -66,28 +96,51 @@ final class IndexBuilder {
             after = progress.read(indexId);
             verdict = null;
         }
-        if (after != null) {
+        if (after != null && !Arrays.equals(after, progress.read(indexId))) {
             progress.write(indexId, after);
         }
-        running = true;
         if (verdict != null) {
-            ownCalls.run(SchemaChanges.finishIndex(table.name(), indexId, verdict), this::stepEnded);
-            return;
+            finishing = true;
+            ownCalls.run(SchemaChanges.finishIndex(table.name(), indexId, verdict), failure -> {
+                finishing = false;
+                pauseAfter(failure);
+            });
+        } else if (pages.isEmpty()) {
+            pagesAtOnce = TableRef.of(table).onDisk() ? DISK_PAGES_AT_ONCE : 1;
+            Runnable onRead = pagesAtOnce > 1 ? context.threads()::wakeLoop : () -> {};
+            begin(new IndexBackfill(table.name(), indexId, after, onRead));
+        } else if (counts(pages.getFirst())) {
+            pages.getLast().backfill.following().ifPresent(this::begin);
         }
-        IndexBackfill page = new IndexBackfill(table.name(), indexId, after);
-        ownCalls.run(page, failure -> {
-            if (failure.isEmpty()) {
-                after = page.next();
-                verdict = after == null ? "" : null;
-            } else if (!failure.get().code().retryable() || failure.get().code() == ErrorCode.MEMORY_FULL) {
-                verdict = failure.get().message();
+    }
+
+    private void begin(IndexBackfill backfill) {
+        Page page = new Page(backfill);
+        pages.add(page);
+        ownCalls.run(backfill, failure -> {
+            page.ended = true;
+            page.failure = failure;
+            while (!pages.isEmpty() && pages.getFirst().ended) {
+                take(pages.removeFirst());
             }
-            stepEnded(failure);
         });
     }
 
-    private void stepEnded(Optional<Reply.Failed> failure) {
-        running = false;
+    private void take(Page page) {
+        if (!counts(page)) {
+            return;
+        }
+        Optional<Reply.Failed> failure = page.failure;
+        if (failure.isEmpty()) {
+            after = page.backfill.next();
+            verdict = after == null ? "" : null;
+        } else if (!failure.get().code().retryable() || failure.get().code() == ErrorCode.MEMORY_FULL) {
+            verdict = failure.get().message();
+        }
+        pauseAfter(failure);
+    }
+
+    private void pauseAfter(Optional<Reply.Failed> failure) {
         notBeforeNanos = failure.isEmpty() ? 0 : context.clock().nowNanos() + RETRY_NANOS;
     }
 }

@@ -1,5 +1,7 @@
 package io.twinlog.core.transactions;
 
+import java.util.Arrays;
+import java.util.Optional;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Index;
@@ -14,37 +16,77 @@ public final class IndexBackfill implements Operation {
     private static final int PAGE_ROWS = 256;
     private static final int PAGE_BYTES = 1 << 20;
 
+    /** Entries that need no check and no lock are cheap, so a page on disk may have this many. */
+    private static final int MOST_UNCHECKED_ROWS = 1024;
+
+    /** A page of this size is still a small run for its worker. */
+    private static final int USUAL_BYTES = 384 << 10;
+
     private final String tableName;
     private final int indexId;
     private final byte @Nullable [] after;
-    private byte @Nullable [] next;
+    private final int rows;
+    private final Runnable onRead;
+    private volatile byte @Nullable [] next;
+    private volatile int nextRows = PAGE_ROWS;
     private long bytes;
 
-    /** @param after null for the first page */
-    public IndexBackfill(String tableName, int indexId, byte @Nullable [] after) {
+    /**
+     * @param after null for the first page
+     * @param onRead runs on the worker, whenever a run has set {@link #next}
+     */
+    public IndexBackfill(String tableName, int indexId, byte @Nullable [] after, Runnable onRead) {
+        this(tableName, indexId, after, PAGE_ROWS, onRead);
+    }
+
+    private IndexBackfill(String tableName, int indexId, byte @Nullable [] after, int rows, Runnable onRead) {
         this.tableName = tableName;
         this.indexId = indexId;
         this.after = after;
+        this.rows = rows;
+        this.onRead = onRead;
     }
 
-    /** Where the page after the last run's starts, or null if there is none. */
+    /** The last key of the latest run that read its whole page. Null if the table ended there, or no run has yet. */
     public byte @Nullable [] next() {
         return next;
+    }
+
+    /** The page after {@link #next}. */
+    public Optional<IndexBackfill> following() {
+        return Optional.ofNullable(next).map(key -> new IndexBackfill(tableName, indexId, key, nextRows, onRead));
+    }
+
+    public boolean continues(int index, byte @Nullable [] lastKey) {
+        return index == indexId && Arrays.equals(lastKey, after);
     }
 
     @Override
     public void run(Workspace workspace, ByteSink result) {
         Table table = workspace.schema().table(tableName);
         Index index = SchemaChanges.building(table, indexId);
+        if (TableRef.of(table).onDisk()) {
+            // This spares a run that would be thrown away at its first write.
+            var _ = workspace.withLocks();
+        }
         List<StoredRow> page = new ArrayList<>();
-        next = null;
         bytes = 0;
-        workspace.scan(TableRef.of(table), KeyRange.whole(table, after), PAGE_ROWS, false, row -> {
+        workspace.scan(TableRef.of(table), KeyRange.whole(table, after), rows, false, row -> {
             page.add(row);
-            bytes += row.value().length;
-            next = page.size() == PAGE_ROWS || bytes >= PAGE_BYTES ? row.key() : null;
-            return next == null;
+            bytes += row.key().length + row.value().length;
+            return !isFull(page);
         });
+        if (!workspace.missed().isEmpty()) {
+            return;
+        }
+        int mostRows = index.definition().unique() || !TableRef.of(table).onDisk() ? PAGE_ROWS : MOST_UNCHECKED_ROWS;
+        nextRows = Math.clamp((long) USUAL_BYTES * page.size() / Math.max(1, bytes), 1, mostRows);
+        next = isFull(page) ? page.getLast().key() : null;
+        onRead.run();
         new Indexes(table).addExisting(workspace, index.id(), page);
+    }
+
+    private boolean isFull(List<StoredRow> page) {
+        return page.size() == rows || bytes >= PAGE_BYTES;
     }
 }

@@ -107,7 +107,12 @@ final class Indexes {
             if (mustBeAlone(index, entry)) {
                 checkAlone(workspace, index, entry, key.length - rows.get(i).key().length);
             }
-            workspace.overwrite(index.entries, key, ENTRY_VALUE);
+            if (index.entries.onDisk() && !index.index.definition().unique()) {
+                // Nobody reads the entry yet, and whoever else writes it needs the lock on its row.
+                workspace.withLocks().putUnlocked(index.entries, key, ENTRY_VALUE);
+            } else {
+                workspace.overwrite(index.entries, key, ENTRY_VALUE);
+            }
         }
     }
 

@@ -269,6 +269,11 @@ public final class LockingWorkspace extends WritingWorkspace {
         }
     }
 
+    /** For a disk row that another lock of this transaction protects, and that no watcher sees. */
+    void putUnlocked(TableRef table, byte[] key, byte[] value) {
+        keep(table, key, value, value);
+    }
+
     private void keep(TableRef table, byte[] key, byte @Nullable [] value, byte @Nullable [] old) {
         NavigableMap<byte[], Pending> own = pendingIn(table);
         Pending earlier = own.get(key);
