@@ -11,9 +11,13 @@ import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
@@ -29,8 +33,11 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     /** Recent writes are kept this long after they reach the store, for the sake of fetches that began before. */
     private static final long TRIM_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** The cache changes only at the gate, so fetched rows wait this long for others to go in with them. */
-    private static final long CACHE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    /** The cache changes only at the gate, so fetched rows wait up to this long for something else to shut it. */
+    private static final long CACHE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** A request that fetches more rows at once is taken for a bulk load, whose new rows would push all others out. */
+    private static final int BULK_ROWS = 64;
 
     private static final long CACHED_AT_ONCE_BYTES = 256 << 10;
 
@@ -55,8 +62,10 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     private final ByteSink storeKey = new ByteSink();
     private final LongAdder misses = new LongAdder();
 
-    /** Rows that have been fetched, on their way into the cache. */
-    private final List<Found> toCache = new ArrayList<>();
+    /** Rows and prefixes on their way into the cache, by their keys. Readers use them meanwhile. */
+    private final Map<ByteBuffer, Found> toCache = new ConcurrentHashMap<>();
+
+    private final UnreadIndexes unread = new UnreadIndexes();
 
     private long toCacheBytes;
     private long cacheByNanos = Long.MAX_VALUE;
@@ -125,8 +134,14 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         cache.clear();
         absentKeys.clear();
         recent.restartAt(diskIndex);
+        unread.clear();
         published = diskIndex;
         trimThrough = trimNextThrough = diskIndex;
+    }
+
+    @Override
+    public void followSchema(Gate.Shut shut, Schema schema) {
+        unread.follow(schema);
     }
 
     @Override
@@ -135,8 +150,10 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         while (writes.next()) {
             // A longer key is the delete of an index entry that was too long ever to be stored.
             if (writes.onDisk() && writes.keyLength() <= Limits.KEY_BYTES) {
-                setStoreKey(storeKey, writes.tableId(), writes.array(), writes.keyOffset(), writes.keyLength());
-                recent.add(diskIndex, storeKey, writes);
+                if (!unread.skips(writes.tableId(), diskIndex)) {
+                    setStoreKey(storeKey, writes.tableId(), writes.array(), writes.keyOffset(), writes.keyLength());
+                    recent.add(diskIndex, storeKey, writes);
+                }
                 cache.update(writes);
                 prefixes.follow(writes);
                 absentKeys.follow(writes);
@@ -230,7 +247,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
 
     private void fillCache() {
         gate.shut();
-        for (Found found : toCache) {
+        for (Found found : toCache.values()) {
             if (isUsable(found)) {
                 byte[] to = found.wanted().to();
                 if (to == null) {
@@ -322,8 +339,8 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
             int length = recent.get(access, new RowKey(wantedKey.array(), 0, wantedKey.size()), out);
             if (length == RowCache.UNKNOWN) {
                 byte[] wanted = wantedKey.toByteArray();
-                Found found = fetched == null ? null : fetched.row(wanted);
-                if (found == null || !isUsable(found)) {
+                Found found = usable(fetched == null ? null : fetched.row(wanted), wanted, null);
+                if (found == null) {
                     missed.add(new Wanted(wanted, null, 1));
                     misses.increment();
                     return Writes.NONE;
@@ -378,8 +395,8 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                 List<Wanted> missed,
                 Predicate<StoredRow> consumer) {
             for (Wanted wanted = first; ; ) {
-                Found found = fetched == null ? null : fetched.range(wanted);
-                if (found == null || !isUsable(found)) {
+                Found found = usable(fetched == null ? null : fetched.range(wanted), wanted.from(), end);
+                if (found == null) {
                     missed.add(wanted);
                     return false;
                 }
@@ -398,19 +415,30 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         }
     }
 
+    /** What the request has fetched itself, or else what another has that is not yet in the cache. */
+    private @Nullable Found usable(@Nullable Found own, byte[] from, byte @Nullable [] to) {
+        if (own != null && isUsable(own)) {
+            return own;
+        }
+        Found other = toCache.get(ByteBuffer.wrap(from));
+        return other != null && Arrays.equals(other.wanted().to(), to) && isUsable(other) ? other : null;
+    }
+
     /**
      * What is usable of a fetch, which also goes into the cache. If nothing is, the store must first catch up, or be
      * caught up with.
      */
-    List<Found> accept(List<Found> results) {
+    List<Found> accept(List<Found> results, boolean forRequest) {
+        boolean bulk = forRequest && results.size() > BULK_ROWS && cache.usedBytes() > cacheBytes / 4;
         List<Found> usable = results.stream().filter(this::isUsable).toList();
         for (Found found : usable) {
             boolean isRow = found.wanted().to() == null;
-            if (isRow && found.page().rows().isEmpty()) {
+            boolean absent = isRow && found.page().rows().isEmpty();
+            if (absent) {
                 absentKeys.noteMiss(DiskKeys.tableOf(found.wanted().from()));
             }
-            if (isRow || PrefixCache.canKeep(found)) {
-                toCache.add(found);
+            if (isRow ? !(absent && bulk) : PrefixCache.canKeep(found)) {
+                toCache.put(ByteBuffer.wrap(found.wanted().from()), found);
                 toCacheBytes += found.bytes();
             }
         }
@@ -419,7 +447,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
 
     /** Whether the recent writes, laid over this, give the rows as published. */
     public boolean isUsable(Found found) {
-        return recent.floor() <= found.oldest() && found.newest() <= published;
+        return recent.floor() <= found.oldest() && found.newest() <= published && unread.areAllIn(found);
     }
 
     @Override

@@ -30,7 +30,7 @@ public final class Fetcher {
         reader.fetch(missed, asker, found -> {
             hold.endFetch(clock.nowNanos());
             // The rows go into the cache even if the request has ended, so that a retry finds them.
-            List<Found> usable = rows.accept(found);
+            List<Found> usable = rows.accept(found, asker instanceof Fetched);
             if (asker.isAbandoned()) {
                 return;
             }

@@ -1,6 +1,7 @@
 package io.twinlog.core.disk;
 
 import org.jspecify.annotations.Nullable;
+
 /** A Bloom filter of the hashes of keys. All the bits of a key lie in one word, so a test waits for memory only once. */
 final class KeyFilter {
     private static final long SPREAD = 0x9E3779B97F4A7C15L;

@@ -1,10 +1,7 @@
 package io.twinlog.core.manager;
 
-import io.twinlog.core.state.TableRef;
-import java.util.Arrays;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.twinlog.core.port.NodeLog;
+import io.twinlog.core.state.TableRef;
 import io.twinlog.core.transactions.IndexBackfill;
 import io.twinlog.core.transactions.SchemaChanges;
 import io.twinlog.core.worker.OwnCalls;
@@ -13,6 +10,9 @@ import io.twinlog.protocol.Index;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +64,9 @@ final class IndexBuilder {
 
     private boolean mayBeginPage() {
         return pages.isEmpty()
-                || (pages.size() < pagesAtOnce && counts(pages.getFirst()) && pages.getLast().backfill.next() != null);
+                || (pages.size() < pagesAtOnce
+                        && counts(pages.getFirst())
+                        && pages.getLast().backfill.next() != null);
     }
 
     /** A page begins where an early run of the last one ended. If that ran again and ended elsewhere, the page is void. */

@@ -179,6 +179,7 @@ public final class MemoryState {
         }
         credentialChanges.onSchema(schema);
         credentialChanges.onWrites(writes.rest(), epoch(), at);
+        diskRows.followSchema(shut, schema);
         diskRows.publish(shut, diskIndex, writes);
     }
 

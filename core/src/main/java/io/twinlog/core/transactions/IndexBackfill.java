@@ -1,14 +1,14 @@
 package io.twinlog.core.transactions;
 
-import java.util.Arrays;
-import java.util.Optional;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the entries of one page of a table's rows to an index that is being built. */

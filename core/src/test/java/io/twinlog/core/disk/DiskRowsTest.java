@@ -64,7 +64,7 @@ class DiskRowsTest {
                         List<Wanted> missed = new ArrayList<>();
                         answered += read(reader, key, random.nextBoolean(), fetched, missed);
                         fetched.addAll(
-                                rows.accept(missed.stream().map(this::fetch).toList()));
+                                rows.accept(missed.stream().map(this::fetch).toList(), true));
                     }
                 }
             }
@@ -89,7 +89,7 @@ class DiskRowsTest {
                 List<Wanted> missed = new ArrayList<>();
                 ByteSink out = new ByteSink();
                 if (reader.get(table, hashed, fetched, missed, out) == Writes.NONE) {
-                    fetched.addAll(rows.accept(List.of(fetch(missed.getFirst()))));
+                    fetched.addAll(rows.accept(List.of(fetch(missed.getFirst())), true));
                     reader.get(table, new RowKey(key), fetched, missed, out);
                 }
                 rows.poll(step, 0);
@@ -207,7 +207,7 @@ class DiskRowsTest {
     }
 
     private void accept(DiskRows rows, int table, long key) {
-        var _ = rows.accept(List.of(fetch(new Wanted(DiskKeys.row(table, key(key)), null, 1))));
+        var _ = rows.accept(List.of(fetch(new Wanted(DiskKeys.row(table, key(key)), null, 1))), true);
     }
 
     private int read(DiskRows.Reader rows, long key, boolean scan, Fetched fetched, List<Wanted> missed) {

@@ -48,8 +48,8 @@ final class Database implements AutoCloseable {
     /** What the redo log held at the opening, until that has been replayed. */
     private RedoLog.Tail tail;
 
-    private Database(
-            Path home, StoreKind kind, RocksOptions options, SyncMark mark, boolean writable) throws IOException, RocksDBException {
+    private Database(Path home, StoreKind kind, RocksOptions options, SyncMark mark, boolean writable)
+            throws IOException, RocksDBException {
         this.home = home;
         this.kind = kind;
         this.options = options;
@@ -130,7 +130,7 @@ final class Database implements AutoCloseable {
         Database database = null;
         try {
             mark = new SyncMark(folder);
-database = new Database(folder, kind, options, mark, writable);
+            database = new Database(folder, kind, options, mark, writable);
             return database;
         } catch (RocksDBException e) {
             throw DamageException.from(e);

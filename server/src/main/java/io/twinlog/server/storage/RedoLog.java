@@ -125,7 +125,8 @@ final class RedoLog implements AutoCloseable {
 
     private void encode(WriteBatch.Change change) {
         switch (change) {
-            case WriteBatch.Put put -> content.writeByte(PUT).writeBytes(put.key()).writeBytes(put.value());
+            case WriteBatch.Put put ->
+                content.writeByte(PUT).writeBytes(put.key()).writeBytes(put.value());
             case WriteBatch.Delete delete -> content.writeByte(DELETE).writeBytes(delete.key());
             case WriteBatch.DeleteRange range ->
                 content.writeByte(DELETE_RANGE).writeBytes(range.from()).writeBytes(range.to());

@@ -46,7 +46,8 @@ final class RedoneRows {
         for (byte[] next = from; rows.size() < maxRows; ) {
             List<StoredRow> stored = database.scan(next, to, 1, 1, null).rows();
             byte[] bound = stored.isEmpty() ? to : stored.getFirst().key();
-            byte[] key = written.subMap(next, bound).keySet().stream().findFirst().orElse(bound);
+            byte[] key =
+                    written.subMap(next, bound).keySet().stream().findFirst().orElse(bound);
             if (Arrays.equals(key, to)) {
                 break;
             }

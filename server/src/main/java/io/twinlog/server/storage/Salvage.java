@@ -138,7 +138,8 @@ final class Salvage implements AutoCloseable {
     }
 
     private static Pair pair(Candidate tables, Candidate log) throws IOException {
-        long applied = tables.rows().get(RestoreMark.appliedKey())
+        long applied = tables.rows()
+                .get(RestoreMark.appliedKey())
                 .map(RestoreMark::appliedIndex)
                 .orElse(0L);
         long reach = applied;
@@ -148,7 +149,8 @@ final class Salvage implements AutoCloseable {
             while (log.rows().get(RestoreMark.entryKey(reach + 1)).isPresent()) {
                 reach++;
             }
-            boolean gap = !log.rows().scan(RestoreMark.entryKey(reach + 1), RestoreMark.entryKey(Long.MAX_VALUE), 1)
+            boolean gap = !log.rows()
+                    .scan(RestoreMark.entryKey(reach + 1), RestoreMark.entryKey(Long.MAX_VALUE), 1)
                     .isEmpty();
             return new Pair(tables, log, applied, reach, log.whole() && !gap, gap);
         } catch (DamageException damage) {

@@ -56,14 +56,19 @@ class RedoLogTest {
     }
 
     private Path writeAheadFile() throws IOException {
-        return Folders.list(folder).stream().filter(path -> path.toString().endsWith(".log")).toList().getLast();
+        return Folders.list(folder).stream()
+                .filter(path -> path.toString().endsWith(".log"))
+                .toList()
+                .getLast();
     }
 
     private void write(Database log, int bytes, boolean sync) throws IOException {
         WriteBatch batch = new WriteBatch();
         byte from = (byte) random.nextInt(40);
         byte to = (byte) (from + 1 + random.nextInt(3));
-        var _ = to == from + 1 ? batch.delete(new byte[] {from}) : batch.deleteRange(new byte[] {from}, new byte[] {to});
+        var _ = to == from + 1
+                ? batch.delete(new byte[] {from})
+                : batch.deleteRange(new byte[] {from}, new byte[] {to});
         model.subMap(from, to).clear();
         byte key = (byte) random.nextInt(40);
         byte[] value = new byte[bytes];
@@ -79,8 +84,10 @@ class RedoLogTest {
     }
 
     private static Map<Byte, Integer> rowsOf(Database log) throws IOException {
-        return new RedoneRows(log).scan(FIRST, END, 100).stream()
-                .collect(Collectors.toMap((StoredRow row) -> row.key()[0], row -> Arrays.hashCode(row.value())));
+        return new RedoneRows(log)
+                .scan(FIRST, END, 100).stream()
+                        .collect(
+                                Collectors.toMap((StoredRow row) -> row.key()[0], row -> Arrays.hashCode(row.value())));
     }
 
     private Map<Byte, Integer> readOnly() throws IOException {
