@@ -24,7 +24,7 @@ final class BrokerProcess implements AutoCloseable {
     private final Path log;
     private final Process process;
 
-    /** @param connect empty for a broker with no plugin and no security, to compare with */
+    /** @param connect empty for a broker with no plugin, to compare with. Its users are in the folder's properties files */
     BrokerProcess(Path folder, String name, String connect) throws IOException {
         this(folder, name, connect, FreePorts.find(1), 0);
     }
@@ -70,10 +70,9 @@ final class BrokerProcess implements AutoCloseable {
         boolean withPlugin = Boolean.parseBoolean(arguments[0]);
         if (!withPlugin) {
             configuration.getBrokerPlugins().stream().toList().forEach(configuration::unRegisterBrokerPlugin);
-            configuration.setSecurityEnabled(false);
         }
         ActiveMQServer server = ActiveMQServers.newActiveMQServer(
-                configuration, null, new ActiveMQJAASSecurityManager("activemq"), false);
+                configuration, null, new ActiveMQJAASSecurityManager(withPlugin ? "activemq" : "stock"), false);
         server.start();
         System.out.println("The broker has started");
         System.in.readAllBytes();
@@ -101,6 +100,10 @@ final class BrokerProcess implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    Duration processorTime() {
+        return process.info().totalCpuDuration().orElseThrow();
     }
 
     void signal(String signal) throws IOException, InterruptedException {

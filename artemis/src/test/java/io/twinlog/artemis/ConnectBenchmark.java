@@ -1,5 +1,11 @@
 package io.twinlog.artemis;
 
+import io.twinlog.broker.BrokerTables;
+import java.util.stream.Collectors;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.activemq.artemis.utils.PasswordMaskingUtil;
+import io.twinlog.client.Steps;
 import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -20,10 +26,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** MQTT connects a second at one broker, with the plugin and with no security at all, in turn. Each device leaves at once. */
+/**
+ * The time until a fleet that comes at once is connected, to a broker with the plugin and to a stock one in turn. Each device has a
+ * user that no earlier round had. With the argument {@code hashed} both brokers have Artemis's default hash, and otherwise the
+ * cheapest form that they know.
+ */
 final class ConnectBenchmark {
-    private static final int DEVICES_AT_ONCE = 256;
-    private static final int SECONDS = 5;
+    private static final int DEVICES = 10_000;
+    private static final int ROUNDS = 6;
+    private static final int DIALLERS = 4;
     private static final byte[] ACCEPTED = {0x20, 2, 0, 0};
 
     private ConnectBenchmark() {}
@@ -31,23 +42,14 @@ final class ConnectBenchmark {
     public static void main(String[] arguments) throws Exception {
         Path folder = Files.createTempDirectory("twinlog-connects");
         try (LocalCluster cluster = BrokerProcess.startTwinlog(folder.resolve("cluster"), 3);
-                Twinlog db = Twinlog.options(cluster.seatAddresses()).connect();
-                BrokerProcess plain = new BrokerProcess(folder, "without", "");
-                BrokerProcess plugged = new BrokerProcess(folder, "with", String.join(",", cluster.seatAddresses()))) {
-            plain.awaitLog("The broker has started");
-            plugged.awaitLog("The broker has started").awaitLog("Twinlog admits");
-            db.put(
-                    "mqtt_users",
-                    with("name", "ada")
-                            .and(
-                                    "keyHash",
-                                    PasswordHash.of("key".getBytes(UTF_8), PasswordHash.DEFAULT_ROUNDS)
-                                            .text())
-                            .and("enabled", true));
-            for (int round = 0; round <= 3; round++) {
-                for (BrokerProcess broker : List.of(plain, plugged)) {
-                    long rate = connectsPerSecond(broker.port, round);
-                    System.out.printf("%s%s the plugin: %d/s%n", round == 0 ? "warm-up " : "", broker.name, rate);
+                Twinlog db = cluster.client().connect()) {
+            addUsers(db, folder, List.of(arguments).contains("hashed"));
+            try (BrokerProcess stock = new BrokerProcess(folder, "stock", "");
+                    BrokerProcess plugged = new BrokerProcess(folder, "plugin", String.join(",", cluster.seatAddresses()))) {
+                stock.awaitLog("The broker has started");
+                plugged.awaitLog("The broker has started").awaitLog("Twinlog admits");
+                for (int round = 0; round < ROUNDS; round++) {
+                    System.out.println(time(stock, round) + "    " + time(plugged, round));
                 }
             }
         } finally {
@@ -55,46 +57,77 @@ final class ConnectBenchmark {
         }
     }
 
-    private static long connectsPerSecond(int port, int round) {
-        long end = System.nanoTime() + SECONDS * 1_000_000_000L;
-        List<CompletableFuture<Long>> counts = IntStream.range(0, DEVICES_AT_ONCE)
-                .mapToObj(lane -> CompletableFuture.supplyAsync(
-                        () -> {
-                            long count = 0;
-                            while (System.nanoTime() < end) {
-                                connect(port, "dev-" + round + "-" + lane + "-" + count++);
-                            }
-                            return count;
-                        },
-                        task -> new Thread(task).start()))
-                .toList();
-        return counts.stream().mapToLong(CompletableFuture::join).sum() / SECONDS;
+    private static void addUsers(Twinlog db, Path folder, boolean hashed) throws IOException {
+        List<String> names = IntStream.range(0, DEVICES * ROUNDS).mapToObj(number -> "u" + number).toList();
+        Map<String, String> inArtemis = names.parallelStream().collect(Collectors.toMap(name -> name, name -> hashed ? hashOf(name) : name));
+        Files.write(folder.resolve("users.properties"), names.stream().map(name -> name + "=" + inArtemis.get(name)).toList());
+        Files.writeString(folder.resolve("roles.properties"), "devices=" + String.join(",", names));
+        BrokerTables.create(db, "mqtt").join();
+        for (int first = 0; first < names.size(); first += 1000) {
+            Steps puts = new Steps();
+            for (String name : names.subList(first, first + 1000)) {
+                String hash = hashed ? inArtemis.get(name).replaceAll("ENC\\((.*)\\)", "pbkdf2-sha1:$1") : PasswordHash.fingerprint(name.getBytes(UTF_8));
+                puts.put("mqtt_users", with("name", name).and("keyHash", hash).and("enabled", true).and("roles", "devices")).quiet();
+            }
+            db.run(puts);
+        }
     }
 
-    private static void connect(int port, String clientId) {
-        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+    private static String hashOf(String password) {
+        try {
+            return PasswordMaskingUtil.getHashProcessor().hash(password);
+        } catch (Exception e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static String time(BrokerProcess broker, int round) throws Exception {
+        Duration before = broker.processorTime();
+        long began = System.nanoTime();
+        List<CompletableFuture<List<Socket>>> parts = IntStream.range(0, DIALLERS)
+                .mapToObj(part -> CompletableFuture.supplyAsync(
+                        () -> IntStream.range(0, DEVICES / DIALLERS).mapToObj(i -> dial(broker.port, "u" + (round * DEVICES + i * DIALLERS + part))).toList(),
+                        task -> new Thread(task).start()))
+                .toList();
+        List<Socket> fleet = parts.stream().flatMap(part -> part.join().stream()).toList();
+        for (Socket device : fleet) {
+            byte[] answer = device.getInputStream().readNBytes(ACCEPTED.length);
+            if (!Arrays.equals(answer, ACCEPTED)) {
+                throw new IllegalStateException("the broker answered " + Arrays.toString(answer) + "\n" + broker.log());
+            }
+        }
+        String figures = "%s %5d ms, %5d ms of processor time".formatted(broker.name, (System.nanoTime() - began) / 1_000_000, broker.processorTime().minus(before).toMillis());
+        for (Socket device : fleet) {
+            device.getOutputStream().write(new byte[] {(byte) 0xE0, 0});
+        }
+        for (Socket device : fleet) {
+            device.getInputStream().readAllBytes();
+            device.close();
+        }
+        Thread.sleep(2000);
+        return figures;
+    }
+
+    private static Socket dial(int port, String name) {
+        try {
+            Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
             // A reset leaves no port waiting, of which there would soon be too few.
             socket.setSoLinger(true, 0);
-            socket.getOutputStream().write(connectPacket(clientId));
-            byte[] answer = socket.getInputStream().readNBytes(ACCEPTED.length);
-            if (!Arrays.equals(answer, ACCEPTED)) {
-                throw new IllegalStateException("the broker answered " + Arrays.toString(answer));
-            }
-            socket.getOutputStream().write(new byte[] {(byte) 0xE0, 0});
-            socket.getInputStream().readAllBytes();
+            socket.getOutputStream().write(connectPacket(name));
+            return socket;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static byte[] connectPacket(String clientId) throws IOException {
+    private static byte[] connectPacket(String name) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         DataOutputStream out = new DataOutputStream(bytes);
         out.writeShort(0x1000);
         out.writeUTF("MQTT");
         // Version 3.1.1; a user, a password and a clean session; a keep-alive of 60 s.
         out.writeInt(0x04C2003C);
-        for (String field : List.of(clientId, "ada", "key")) {
+        for (String field : List.of(name, name, name)) {
             out.writeUTF(field);
         }
         byte[] packet = bytes.toByteArray();

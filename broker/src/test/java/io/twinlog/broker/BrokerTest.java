@@ -1,5 +1,7 @@
 package io.twinlog.broker;
 
+import java.util.concurrent.ConcurrentHashMap;
+import io.twinlog.client.Steps;
 import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -129,6 +131,35 @@ class BrokerTest {
 
         policies.remove(db, Subject.role("pumps"), Set.of(TopicList.SUBSCRIBE), List.of("orders/#"));
         await(() -> !bob.rights().maySubscribe("orders/open"));
+    }
+
+    @Test
+    void aPermissionThatMovesBetweenSubjectsIsNeverMissed() {
+        List<Subject> holders = List.of(Subject.user("ada"), Subject.role("pumps"), ACME);
+        allow(holders.get(0), TopicList.SUBSCRIBE, "news");
+        Broker broker = broker("b1");
+        Set<Boolean> seen = ConcurrentHashMap.newKeySet();
+        CompletableFuture<Connection> open = new CompletableFuture<>();
+        ConnectionListener listener = new ConnectionListener() {
+            @Override
+            public void onClose(Why why) {}
+
+            @Override
+            public void onChanged() {
+                seen.add(open.join().rights().maySubscribe("news"));
+            }
+        };
+        open.complete(broker.admit(new Request("pump", "ada", KEY, null), listener).join());
+
+        for (int move = 0; move < 100; move++) {
+            Steps steps = new Steps();
+            steps.delete(policies.table(), with("subject", holders.get(move % 3).key()));
+            steps.put(policies.table(), with("subject", holders.get((move + 1) % 3).key()).and("subscribe", "news"));
+            db.run(steps);
+            seen.add(admit(broker, "valve", "ada").join().connection.rights().maySubscribe("news"));
+        }
+
+        assertThat(seen).containsOnly(true);
     }
 
     @Test
