@@ -1,15 +1,11 @@
 package io.twinlog.artemis;
 
-import io.twinlog.broker.BrokerTables;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.util.Map;
-import org.apache.activemq.artemis.utils.PasswordMaskingUtil;
-import io.twinlog.client.Steps;
 import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinlog.broker.BrokerTables;
 import io.twinlog.broker.passwords.PasswordHash;
+import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.Folders;
 import io.twinlog.launcher.LocalCluster;
@@ -21,10 +17,14 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.activemq.artemis.utils.PasswordMaskingUtil;
 
 /**
  * The time until a fleet that comes at once is connected, to a broker with the plugin and to a stock one in turn. Each device has a
@@ -45,7 +45,8 @@ final class ConnectBenchmark {
                 Twinlog db = cluster.client().connect()) {
             addUsers(db, folder, List.of(arguments).contains("hashed"));
             try (BrokerProcess stock = new BrokerProcess(folder, "stock", "");
-                    BrokerProcess plugged = new BrokerProcess(folder, "plugin", String.join(",", cluster.seatAddresses()))) {
+                    BrokerProcess plugged =
+                            new BrokerProcess(folder, "plugin", String.join(",", cluster.seatAddresses()))) {
                 stock.awaitLog("The broker has started");
                 plugged.awaitLog("The broker has started").awaitLog("Twinlog admits");
                 for (int round = 0; round < ROUNDS; round++) {
@@ -58,16 +59,29 @@ final class ConnectBenchmark {
     }
 
     private static void addUsers(Twinlog db, Path folder, boolean hashed) throws IOException {
-        List<String> names = IntStream.range(0, DEVICES * ROUNDS).mapToObj(number -> "u" + number).toList();
-        Map<String, String> inArtemis = names.parallelStream().collect(Collectors.toMap(name -> name, name -> hashed ? hashOf(name) : name));
-        Files.write(folder.resolve("users.properties"), names.stream().map(name -> name + "=" + inArtemis.get(name)).toList());
+        List<String> names = IntStream.range(0, DEVICES * ROUNDS)
+                .mapToObj(number -> "u" + number)
+                .toList();
+        Map<String, String> inArtemis =
+                names.parallelStream().collect(Collectors.toMap(name -> name, name -> hashed ? hashOf(name) : name));
+        Files.write(
+                folder.resolve("users.properties"),
+                names.stream().map(name -> name + "=" + inArtemis.get(name)).toList());
         Files.writeString(folder.resolve("roles.properties"), "devices=" + String.join(",", names));
         BrokerTables.create(db, "mqtt").join();
         for (int first = 0; first < names.size(); first += 1000) {
             Steps puts = new Steps();
             for (String name : names.subList(first, first + 1000)) {
-                String hash = hashed ? inArtemis.get(name).replaceAll("ENC\\((.*)\\)", "pbkdf2-sha1:$1") : PasswordHash.fingerprint(name.getBytes(UTF_8));
-                puts.put("mqtt_users", with("name", name).and("keyHash", hash).and("enabled", true).and("roles", "devices")).quiet();
+                String hash = hashed
+                        ? inArtemis.get(name).replaceAll("ENC\\((.*)\\)", "pbkdf2-sha1:$1")
+                        : PasswordHash.fingerprint(name.getBytes(UTF_8));
+                puts.put(
+                                "mqtt_users",
+                                with("name", name)
+                                        .and("keyHash", hash)
+                                        .and("enabled", true)
+                                        .and("roles", "devices"))
+                        .quiet();
             }
             db.run(puts);
         }
@@ -86,17 +100,24 @@ final class ConnectBenchmark {
         long began = System.nanoTime();
         List<CompletableFuture<List<Socket>>> parts = IntStream.range(0, DIALLERS)
                 .mapToObj(part -> CompletableFuture.supplyAsync(
-                        () -> IntStream.range(0, DEVICES / DIALLERS).mapToObj(i -> dial(broker.port, "u" + (round * DEVICES + i * DIALLERS + part))).toList(),
+                        () -> IntStream.range(0, DEVICES / DIALLERS)
+                                .mapToObj(i -> dial(broker.port, "u" + (round * DEVICES + i * DIALLERS + part)))
+                                .toList(),
                         task -> new Thread(task).start()))
                 .toList();
-        List<Socket> fleet = parts.stream().flatMap(part -> part.join().stream()).toList();
+        List<Socket> fleet =
+                parts.stream().flatMap(part -> part.join().stream()).toList();
         for (Socket device : fleet) {
             byte[] answer = device.getInputStream().readNBytes(ACCEPTED.length);
             if (!Arrays.equals(answer, ACCEPTED)) {
                 throw new IllegalStateException("the broker answered " + Arrays.toString(answer) + "\n" + broker.log());
             }
         }
-        String figures = "%s %5d ms, %5d ms of processor time".formatted(broker.name, (System.nanoTime() - began) / 1_000_000, broker.processorTime().minus(before).toMillis());
+        String figures = "%s %5d ms, %5d ms of processor time"
+                .formatted(
+                        broker.name,
+                        (System.nanoTime() - began) / 1_000_000,
+                        broker.processorTime().minus(before).toMillis());
         for (Socket device : fleet) {
             device.getOutputStream().write(new byte[] {(byte) 0xE0, 0});
         }

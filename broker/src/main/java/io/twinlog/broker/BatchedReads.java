@@ -70,8 +70,8 @@ final class BatchedReads<K, V> {
         }
     }
 
-    void readAllAgain() {
-        followed.forEach(name -> readAgain(name, false));
+    void repeatThoseInFlight() {
+        List.copyOf(inFlight).forEach(name -> readAgain(name, false));
     }
 
     /** Reads the next few in an endless round, which covers a watch that is behind and a change of the table's columns. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -88,6 +89,7 @@ public final class Broker implements AutoCloseable {
     private final Policies policies;
     private final Logins logins;
     private final Consumer<String> refusals = warningsNowAndThen();
+    private final Set<String> untoldStaleSessions = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean isMakingTables = new AtomicBoolean();
     /** Replaced when the nodes have become another cluster, as after a restore. */
     private volatile Twinlog db;
@@ -109,7 +111,6 @@ public final class Broker implements AutoCloseable {
         this.policies = new Policies(settings.tables, warningsNowAndThen());
         this.logins = new Logins(
                 names -> users.find(db, names),
-                groups -> policies.find(db, groups),
                 new PasswordChecks(Logins::newThread),
                 settings.onNewUsers,
                 Logins.Times.withTimeout(db.timeout()));
@@ -164,7 +165,7 @@ public final class Broker implements AutoCloseable {
                 connection
                         .checked()
                         .thenCompose(accepted -> connection.takeId())
-                        .thenCompose(taken -> connection.recordSession()),
+                        .thenCompose(taken -> recordSession(connection, handedOver)),
                 handedOver);
     }
 
@@ -188,6 +189,19 @@ public final class Broker implements AutoCloseable {
     /** Begins an admission whose steps the caller takes. It must {@linkplain Connection#release release} it, whatever comes of them. */
     public Connection connect(Request request, ConnectionListener listener) {
         return begin(new Connection(this, request, settings.logins, System.currentTimeMillis(), listener, NOW));
+    }
+
+    /** The record forgets that a session was stale, so that is kept here until some admission of the ID has told the broker. */
+    private CompletableFuture<?> recordSession(Connection connection, CompletableFuture<?> handedOver) {
+        if (connection.hasStaleSession()) {
+            untoldStaleSessions.add(connection.clientId());
+            var unused = handedOver.thenRun(() -> untoldStaleSessions.remove(connection.clientId()));
+        }
+        return connection.recordSession();
+    }
+
+    boolean hasUntoldStaleSession(String clientId) {
+        return untoldStaleSessions.contains(clientId);
     }
 
     private Connection begin(Connection connection) {

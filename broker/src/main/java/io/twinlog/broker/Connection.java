@@ -46,6 +46,7 @@ public final class Connection {
     private final AtomicBoolean closed = new AtomicBoolean();
     private volatile CompletableFuture<Arrival> arrival;
     private volatile @Nullable Owner displaced;
+    private volatile boolean hasStaleSession;
     private volatile Sessions.Holders sessions = Sessions.Holders.NONE;
 
     // The rest is guarded by this object.
@@ -149,6 +150,8 @@ public final class Connection {
                         .thenCompose(this::askForId)
                         .thenAccept(admitted -> {
                             sessions = Sessions.holdersIn(admitted.result());
+                            hasStaleSession =
+                                    sessions.isStale(broker.name()) || broker.hasUntoldStaleSession(clientId());
                             displaced = admitted.displaced().orElse(null);
                             keep(admitted.registration());
                         }))
@@ -175,7 +178,7 @@ public final class Connection {
     /** Has it counted under the limits that it has now. One that is connected is never refused. */
     private synchronized CompletableFuture<?> count(Attachment open, boolean isConnected) {
         Login.Grant grant = login.grant;
-        Map<Subject, Long> limits = grant == null ? Map.of() : grant.limits();
+        Map<Subject, Long> limits = grant == null ? Map.of() : grant.row().limits();
         if (released == null) {
             for (Subject subject : List.copyOf(places.keySet())) {
                 if (!limits.containsKey(subject)) {
@@ -228,7 +231,7 @@ public final class Connection {
 
     /** Whether a clean start has ended the session that this broker has stored for the ID. If so, discard it before {@link #recordSession}. */
     public boolean hasStaleSession() {
-        return sessions.isStale(broker.name());
+        return hasStaleSession;
     }
 
     /** Records on disk what its request does to the ID's stored sessions. Most requests change nothing, and cost nothing. */

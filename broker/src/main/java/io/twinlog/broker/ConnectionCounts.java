@@ -174,7 +174,7 @@ final class ConnectionCounts {
         Arguments arguments =
                 Arguments.of(subject.key(), lease.id().toString()).add(lease).add(claimed);
         for (int i = 0; i < exchange.owners.size(); i++) {
-            arguments.add(i < batch.size() && Devices.canBeAnId(batch.get(i).clientId) ? batch.get(i).clientId : "");
+            arguments.add(i < batch.size() && Rows.fitsAKey(batch.get(i).clientId) ? batch.get(i).clientId : "");
         }
         count.isBusy = true;
         count.written = claimed;

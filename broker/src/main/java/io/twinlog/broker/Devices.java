@@ -11,9 +11,7 @@ import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
-import io.twinlog.protocol.Limits;
 import io.twinlog.registry.Registry;
-import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -41,12 +39,6 @@ public record Devices(Twinlog db, String tables) {
                 .add(Rows.valueOf(tenant))
                 .add(Rows.valueOf(address))
                 .add(connectedAt);
-    }
-
-    /** Whether it is surely fit to be a key, so that it cannot fail a transaction which it shares with others. */
-    static boolean canBeAnId(String clientId) {
-        return clientId.length() < Limits.KEY_BYTES / 4
-                && StandardCharsets.UTF_8.newEncoder().canEncode(clientId);
     }
 
     private String clients() {

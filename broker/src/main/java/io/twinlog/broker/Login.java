@@ -1,14 +1,9 @@
 package io.twinlog.broker;
 
 import io.twinlog.broker.passwords.PasswordHash;
-import io.twinlog.broker.policy.Policy;
 import io.twinlog.broker.policy.Rights;
-import io.twinlog.broker.policy.Subject;
-import io.twinlog.broker.policy.TopicPattern;
 import io.twinlog.registry.Claimant;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -70,12 +65,8 @@ public final class Login {
 
     volatile Rights rights = Rights.NONE;
 
-    /**
-     * What it was last accepted with.
-     *
-     * @param limits the most connections of its user and its tenant, where they have a limit
-     */
-    record Grant(User row, @Nullable PasswordHash hash, List<Policy> policies, Map<Subject, Long> limits) {}
+    /** What it was last accepted with. */
+    record Grant(User row, @Nullable PasswordHash hash) {}
 
     Login(Kind kind, String user, byte[] password, @Nullable String clientId, Listener listener) {
         this.kind = kind;
@@ -117,11 +108,7 @@ public final class Login {
     /** Those that it would have with this client ID. */
     public Rights rightsAs(@Nullable String client) {
         Grant last = grant;
-        return last == null ? Rights.NONE : rightsBy(last.row, last.policies, client);
-    }
-
-    Rights rightsBy(User row, List<Policy> policies, @Nullable String client) {
-        return Rights.of(new TopicPattern.Names(user, client, row.tenant()), row.roles(), policies);
+        return last == null ? Rights.NONE : last.row.rights(user, client);
     }
 
     public Claimant claimant() {

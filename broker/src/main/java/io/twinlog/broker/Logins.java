@@ -6,11 +6,9 @@ import io.twinlog.broker.Login.Kind;
 import io.twinlog.broker.Login.Verdict;
 import io.twinlog.broker.passwords.PasswordChecks;
 import io.twinlog.broker.passwords.PasswordHash;
-import io.twinlog.broker.policy.Policy;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -61,7 +59,9 @@ public final class Logins implements AutoCloseable {
             new ScheduledThreadPoolExecutor(1, Logins::newThread, new ThreadPoolExecutor.DiscardPolicy());
     private final Map<String, Account> accounts = new ConcurrentHashMap<>();
     private final BatchedReads<String, User> reads;
-    private final GroupPolicies groups;
+    /** The users in use that each role and tenant has. */
+    private final Map<Subject, Set<String>> members = new HashMap<>();
+
     private final PasswordChecks passwords;
     private final Consumer<Set<String>> onNewRows;
     private final Times times;
@@ -69,13 +69,10 @@ public final class Logins implements AutoCloseable {
     /** @param onNewRows hears of users that have changed or come into use, before any of their logins is accepted or revoked */
     Logins(
             Function<List<String>, CompletableFuture<List<User>>> table,
-            Function<List<Subject>, CompletableFuture<List<Policy>>> policies,
             PasswordChecks passwords,
             Consumer<Set<String>> onNewRows,
             Times times) {
-        this.groups = new GroupPolicies(policies, this::onNewPolicies, thread);
-        this.reads = new BatchedReads<>(
-                names -> table.apply(names).thenCompose(groups::load), this::onAnswer, accounts.keySet(), thread);
+        this.reads = new BatchedReads<>(table, this::onAnswer, accounts.keySet(), thread);
         this.passwords = passwords;
         this.onNewRows = onNewRows;
         this.times = times;
@@ -135,14 +132,18 @@ public final class Logins implements AutoCloseable {
 
     void onChange(Subject policy) {
         policy.asUser()
-                .ifPresentOrElse(this::onChange, () -> thread.execute(() -> groups.reads.readAgain(policy, true)));
+                .ifPresentOrElse(
+                        this::onChange,
+                        () -> thread.execute(() -> {
+                            // Those may be new, and in the group.
+                            reads.repeatThoseInFlight();
+                            (policy.equals(Subject.ALL) ? accounts.keySet() : members.getOrDefault(policy, Set.of()))
+                                    .forEach(user -> reads.readAgain(user, false));
+                        }));
     }
 
     void onMissedChanges() {
-        thread.execute(() -> {
-            groups.reads.readAllAgain();
-            reads.readAllAgain();
-        });
+        onChange(Subject.ALL);
     }
 
     private Account enter(Login login) {
@@ -173,19 +174,17 @@ public final class Logins implements AutoCloseable {
 
     private void stepRound() {
         reads.stepRound();
-        groups.reads.stepRound();
         var unused = after(times.round, this::stepRound);
     }
 
-    private void onNewPolicies(Set<Subject> changed) {
-        for (Account account : accounts.values()) {
-            if (!Collections.disjoint(changed, account.row.groups())) {
-                for (Login login : account.logins) {
-                    Login.Grant last = login.grant;
-                    if (last != null) {
-                        grant(login, last.row(), last.hash());
-                    }
-                }
+    private void setRow(String user, Account account, User row) {
+        for (Subject group : account.row.groups()) {
+            members.computeIfPresent(group, (same, users) -> users.remove(user) && users.isEmpty() ? null : users);
+        }
+        account.row = row;
+        for (Subject group : row.groups()) {
+            if (!group.equals(Subject.ALL)) {
+                members.computeIfAbsent(group, first -> new HashSet<>()).add(user);
             }
         }
     }
@@ -196,7 +195,7 @@ public final class Logins implements AutoCloseable {
             Account account = accounts.get(users.get(i));
             if (account != null && !account.row.equals(rows.get(i))) {
                 former.put(users.get(i), account.row);
-                account.row = rows.get(i);
+                setRow(users.get(i), account, rows.get(i));
             }
         }
         if (!former.isEmpty()) {
@@ -287,10 +286,10 @@ public final class Logins implements AutoCloseable {
     }
 
     private void grant(Login login, User row, @Nullable PasswordHash hash) {
-        Login.Grant next = new Login.Grant(row, hash, groups.policiesOf(row), groups.limitsOf(login.user, row));
+        Login.Grant next = new Login.Grant(row, hash);
         Login.Listener listener = login.listener;
         if (!next.equals(login.grant)) {
-            login.rights = login.rightsBy(row, next.policies(), login.clientId);
+            login.rights = row.rights(login.user, login.clientId);
             login.grant = next;
             login.isExternal = false;
             if (listener != null && login.verdict.isDone()) {
@@ -309,10 +308,7 @@ public final class Logins implements AutoCloseable {
     private void refuse(Login login, Verdict why) {
         Login.Listener listener = login.grant == null && !login.isExternal ? null : login.listener;
         if (listener != null && login.grant != null) {
-            User row = Objects.requireNonNull(accounts.get(login.user)).row;
-            login.rights = row.state() == User.State.ENABLED
-                    ? login.rightsBy(row, groups.policiesOf(row), login.clientId)
-                    : Rights.NONE;
+            login.rights = Objects.requireNonNull(accounts.get(login.user)).row.rights(login.user, login.clientId);
         } else if (listener != null) {
             login.rights = Rights.NONE;
         }
@@ -336,6 +332,7 @@ public final class Logins implements AutoCloseable {
         }
         if (account.logins.isEmpty()) {
             accounts.remove(login.user);
+            setRow(login.user, account, User.MISSING);
             reads.cancel(login.user);
         }
     }

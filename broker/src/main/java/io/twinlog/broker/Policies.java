@@ -10,7 +10,6 @@ import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
 import io.twinlog.broker.policy.TopicPattern;
 import io.twinlog.client.Columns;
-import io.twinlog.client.Result;
 import io.twinlog.client.Row;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
@@ -29,7 +28,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -167,31 +165,23 @@ public final class Policies {
     /** Those that a connection would have now. Empty if the user is missing or disabled. */
     public Optional<Rights> rightsOf(Twinlog db, String name, @Nullable String clientId) {
         User user = new Users(tables, warnings).find(db, List.of(name)).join().get(0);
-        List<Policy> all = new ArrayList<>(find(db, user.groups()).join());
-        all.add(user.policy());
-        return Optional.of(Rights.of(new TopicPattern.Names(name, clientId, user.tenant()), user.roles(), all))
-                .filter(rights -> user.state() == User.State.ENABLED);
+        return Optional.of(user.rights(name, clientId)).filter(rights -> user.state() == User.State.ENABLED);
     }
 
-    /** One policy for each subject. */
-    public CompletableFuture<List<Policy>> find(Twinlog db, List<Subject> subjects) {
-        return Rows.find(
-                db,
-                subjects.stream().map(Subject::key).toList(),
-                (steps, key) -> get(steps, new Subject(key)),
-                Policy.NONE);
+    /** Whether every user has only the topics that are allowed to it. */
+    public boolean confineAll(Twinlog db) {
+        return read(db.get(table, key(Subject.ALL))).confines();
     }
 
-    Function<Result, Policy> get(Steps steps, Subject subject) {
-        RowStep get = steps.get(table, key(subject));
-        return result -> read(result.row(get));
+    RowStep get(Steps steps, Subject subject) {
+        return steps.get(table, key(subject));
     }
 
     private static Columns key(Subject subject) {
         return with("subject", subject.key());
     }
 
-    private Policy read(Optional<Row> found) {
+    Policy read(Optional<Row> found) {
         return found.map(row -> new Policy(
                         rules(row, TopicList.PUBLISH, TopicList.DENY_PUBLISH),
                         rules(row, TopicList.SUBSCRIBE, TopicList.DENY_SUBSCRIBE),

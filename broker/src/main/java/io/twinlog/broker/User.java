@@ -2,16 +2,21 @@ package io.twinlog.broker;
 
 import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.broker.policy.Policy;
+import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
+import io.twinlog.broker.policy.TopicPattern;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a user's row and its own policy allow.
+ * What a user's row and its policies allow, all at one moment.
  *
  * @param clientIds empty if the user may have any ID that no other user is using
+ * @param policies those of the user, its roles, its tenant and all
+ * @param limits the most connections of the user and of its tenant, where they have a limit
  */
 record User(
         State state,
@@ -19,15 +24,16 @@ record User(
         Set<String> roles,
         @Nullable String tenant,
         List<ClientIdPattern> clientIds,
-        Policy policy) {
+        List<Policy> policies,
+        Map<Subject, Long> limits) {
     enum State {
         MISSING,
         DISABLED,
         ENABLED
     }
 
-    static final User MISSING = new User(State.MISSING, List.of(), Set.of(), null, List.of(), Policy.NONE);
-    static final User DISABLED = new User(State.DISABLED, List.of(), Set.of(), null, List.of(), Policy.NONE);
+    static final User MISSING = new User(State.MISSING, List.of(), Set.of(), null, List.of(), List.of(), Map.of());
+    static final User DISABLED = new User(State.DISABLED, List.of(), Set.of(), null, List.of(), List.of(), Map.of());
 
     boolean mayUse(String clientId) {
         return clientIds.isEmpty() || isEntitledTo(clientId);
@@ -37,8 +43,18 @@ record User(
         return clientIds.stream().anyMatch(pattern -> pattern.matches(clientId));
     }
 
-    /** The subjects whose policies it shares with other users. */
+    Rights rights(String name, @Nullable String clientId) {
+        return state == State.ENABLED
+                ? Rights.of(new TopicPattern.Names(name, clientId, tenant), roles, policies)
+                : Rights.NONE;
+    }
+
     List<Subject> groups() {
+        return groupsOf(roles, tenant);
+    }
+
+    /** The subjects whose policies a user shares with others. */
+    static List<Subject> groupsOf(Set<String> roles, @Nullable String tenant) {
         List<Subject> groups = new ArrayList<>();
         groups.add(Subject.ALL);
         roles.forEach(role -> groups.add(Subject.role(role)));

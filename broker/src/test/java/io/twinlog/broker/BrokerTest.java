@@ -1,7 +1,5 @@
 package io.twinlog.broker;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.twinlog.client.Steps;
 import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +12,7 @@ import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
 import io.twinlog.broker.policy.TopicPattern;
 import io.twinlog.client.Columns;
+import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.Waiting;
@@ -29,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -149,12 +149,15 @@ class BrokerTest {
                 seen.add(open.join().rights().maySubscribe("news"));
             }
         };
-        open.complete(broker.admit(new Request("pump", "ada", KEY, null), listener).join());
+        open.complete(
+                broker.admit(new Request("pump", "ada", KEY, null), listener).join());
 
         for (int move = 0; move < 100; move++) {
             Steps steps = new Steps();
             steps.delete(policies.table(), with("subject", holders.get(move % 3).key()));
-            steps.put(policies.table(), with("subject", holders.get((move + 1) % 3).key()).and("subscribe", "news"));
+            steps.put(
+                    policies.table(),
+                    with("subject", holders.get((move + 1) % 3).key()).and("subscribe", "news"));
             db.run(steps);
             seen.add(admit(broker, "valve", "ada").join().connection.rights().maySubscribe("news"));
         }

@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.broker.Login.Verdict;
 import io.twinlog.broker.passwords.PasswordChecks;
 import io.twinlog.broker.passwords.PasswordHash;
-import io.twinlog.broker.policy.Policy;
 import io.twinlog.launcher.Waiting;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -140,7 +138,8 @@ class LoginsTest {
                 Set.of("devices"),
                 null,
                 List.of(ClientIdPattern.parse("meter-*")),
-                Policy.NONE));
+                List.of(),
+                Map.of()));
         pump.revoked.join();
         assertThat(connect("ada", KEY).login.verdict.join()).isEqualTo(Verdict.BAD_ID);
     }
@@ -189,12 +188,7 @@ class LoginsTest {
     }
 
     private Logins logins(PasswordChecks passwords, Logins.Times times) {
-        return new Logins(
-                this::read,
-                groups -> CompletableFuture.completedFuture(Collections.nCopies(groups.size(), Policy.NONE)),
-                passwords,
-                changed -> {},
-                times);
+        return new Logins(this::read, passwords, changed -> {}, times);
     }
 
     private CompletableFuture<List<User>> read(List<String> names) {
@@ -222,6 +216,6 @@ class LoginsTest {
     }
 
     private static User user(PasswordHash hash, String... roles) {
-        return new User(User.State.ENABLED, List.of(hash), Set.of(roles), null, List.of(), Policy.NONE);
+        return new User(User.State.ENABLED, List.of(hash), Set.of(roles), null, List.of(), List.of(), Map.of());
     }
 }

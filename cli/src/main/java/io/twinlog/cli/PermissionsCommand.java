@@ -4,7 +4,6 @@ import io.twinlog.broker.Devices;
 import io.twinlog.broker.Policies;
 import io.twinlog.broker.Policies.TopicList;
 import io.twinlog.broker.policy.Rights;
-import io.twinlog.broker.policy.Subject;
 import io.twinlog.broker.policy.TopicPattern;
 import io.twinlog.client.Row;
 import io.twinlog.client.Twinlog;
@@ -78,13 +77,7 @@ final class PermissionsCommand {
             Policies policies = policies();
             policies.create(db).join();
             boolean keepsAllOpen = whom.all && topics.contains("#") && publish == subscribe;
-            if (!force
-                    && !keepsAllOpen
-                    && !policies.find(db, List.of(Subject.ALL))
-                            .join()
-                            .getFirst()
-                            .confines()
-                    && new Devices(db, tables).areAnyConnected()) {
+            if (!force && !keepsAllOpen && !policies.confineAll(db) && new Devices(db, tables).areAnyConnected()) {
                 throw ErrorCode.CONDITION_FAILED.failure(
                         "this first permission would take all other topics from the connected devices."
                                 + " Begin with \"permissions allow '#' --all\" and remove that last, or give --force");
