@@ -1,5 +1,7 @@
 package io.twinlog.bench.measure;
 
+import io.twinlog.client.Twinlog;
+import java.util.stream.Stream;
 import io.twinlog.bench.RunOptions;
 import io.twinlog.bench.claim.Claims;
 import io.twinlog.bench.claim.TwinlogClaims;
@@ -43,6 +45,14 @@ public final class Trial implements AutoCloseable {
 
     Options client() {
         return cluster.client();
+    }
+
+    List<Twinlog> connect(int clients) {
+        return Stream.generate(() -> client().connect()).limit(clients).toList();
+    }
+
+    String waveTable(String name) {
+        return Objects.requireNonNullElse(options.tablePrefix, "wave_") + name;
     }
 
     /** Loads and warms up the wave, the first time. */

@@ -1,5 +1,14 @@
 package io.twinlog.bench.measure;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.function.Function;
+import java.util.Map;
+import io.twinlog.bench.load.Driver;
+import io.twinlog.client.Scan;
+import io.twinlog.client.Row;
+import io.twinlog.client.Reads;
+import io.twinlog.client.Mirror;
 import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -23,15 +32,15 @@ import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
-/** Ten thousand watches of keys and prefixes in the wave's tables, whose rows are written beside the wave, lose a node. */
+/** Ten thousand watches of keys and prefixes in the wave's tables, whose rows are written beside the wave. */
 final class WatchFleet implements AutoCloseable {
     private static final int CLIENTS = 100;
+    private static final int MIRRORS = 25;
     private static final int WATCHES = 10_000;
     private static final long WRITE_PERIOD_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
     private static final Duration PHASE = Duration.ofSeconds(5);
 
     private final Trial trial;
-    private final String tablePrefix;
     private final List<Twinlog> clients;
     private final List<Watcher> watchers =
             IntStream.range(0, WATCHES).mapToObj(Watcher::new).toList();
@@ -42,10 +51,7 @@ final class WatchFleet implements AutoCloseable {
 
     private WatchFleet(Trial trial) {
         this.trial = trial;
-        tablePrefix = Objects.requireNonNullElse(trial.options.tablePrefix, "wave_");
-        clients = IntStream.range(0, CLIENTS)
-                .mapToObj(_ -> trial.client().connect())
-                .toList();
+        clients = trial.connect(CLIENTS);
     }
 
     static Figures killFollower(Trial trial) {
@@ -56,18 +62,61 @@ final class WatchFleet implements AutoCloseable {
         return measure(trial, trial.cluster::pause, trial.cluster::resume);
     }
 
+    /** With no fault: the lag beside the wave, and what the watches and some mirrors of the users take from its highest rate. */
+    static Figures cost(Trial trial) {
+        double alone = peak(trial);
+        try (WatchFleet fleet = new WatchFleet(trial)) {
+            fleet.forEach(Watcher::open);
+            String users = trial.waveTable("users");
+            List<Mirror> mirrors = fleet.clients.stream().limit(MIRRORS).map(client -> client.mirror(users)).toList();
+            trial.note("shareOfPeak", peak(trial) / alone);
+            Figures figures = trial.during(Duration.ofSeconds(1), fleet::noteCalmLag);
+            fleet.check(mirrors, users);
+            fleet.forEach(Watcher::checkAndClear);
+            return figures;
+        }
+    }
+
+    /** The second of two runs, since the first meets code that is not yet compiled. */
+    private static double peak(Trial trial) {
+        var _ = trial.wave().driver().run(Driver.FLAT_OUT, PHASE, _ -> {});
+        return trial.wave().driver().run(Driver.FLAT_OUT, PHASE, second -> trial.progress.accept("peak " + second.summary())).committedPerSecond();
+    }
+
+    private void check(List<Mirror> mirrors, String table) {
+        Reads reads = clients.getFirst().reads();
+        Version end = reads.scan(Scan.of(table).limit(1)).version();
+        trial.await("the mirrors", () -> mirrors.stream().allMatch(mirror -> mirror.version().compareTo(end) >= 0));
+        Map<String, Long> expected = revisions(reads.list(Scan.of(table)));
+        if (!mirrors.stream().allMatch(mirror -> revisions(mirror.rows().stream()).equals(expected))) {
+            trial.workload().wrongAnswers().add("a mirror differs from " + table);
+        }
+    }
+
+    private static Map<String, Long> revisions(Stream<Row> users) {
+        return users.collect(Collectors.toMap(row -> row.getString("name"), row -> row.getLong("revision")));
+    }
+
+    private void forEach(Function<Watcher, CompletableFuture<?>> action) {
+        watchers.stream().map(action).toList().forEach(CompletableFuture::join);
+    }
+
+    private void noteCalmLag() {
+        var _ = writeForAPhase();
+        trial.noteMillis("calmLagP99Ms", 0, writeForAPhase().getValueAtPercentile(99));
+    }
+
     private static Figures measure(Trial trial, Consumer<String> fault, Consumer<String> repair) {
         return trial.during(Duration.ofSeconds(1), () -> {
             try (WatchFleet fleet = new WatchFleet(trial)) {
-                fleet.watchers.stream().map(Watcher::open).toList().forEach(CompletableFuture::join);
-                var _ = fleet.writeForAPhase();
-                trial.noteMillis("calmLagP99Ms", 0, fleet.writeForAPhase().getValueAtPercentile(99));
+                fleet.forEach(Watcher::open);
+                fleet.noteCalmLag();
                 String follower = Recoveries.managerFirst(trial).getLast().name();
                 fault.accept(follower);
                 trial.noteMillis("worstLagMs", 0, fleet.writeForAPhase().getMaxValue());
                 repair.accept(follower);
                 trial.cluster.awaitReady(follower);
-                fleet.watchers.stream().map(Watcher::checkAndClear).toList().forEach(CompletableFuture::join);
+                fleet.forEach(Watcher::checkAndClear);
             }
         });
     }
@@ -108,7 +157,7 @@ final class WatchFleet implements AutoCloseable {
         }
 
         private String table() {
-            return tablePrefix + (ofKey ? "clients" : "subscriptions");
+            return trial.waveTable(ofKey ? "clients" : "subscriptions");
         }
 
         CompletableFuture<Watch> open() {

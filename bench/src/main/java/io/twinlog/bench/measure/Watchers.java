@@ -34,7 +34,7 @@ final class Watchers {
 
     /** A watcher of the wave's client IDs stops reading for a while. */
     static Figures pauseWatch(Trial trial) {
-        String table = Objects.requireNonNullElse(trial.options.tablePrefix, "wave_") + "clients";
+        String table = trial.waveTable("clients");
         return trial.during(MARGIN, () -> {
             AtomicBoolean paused = new AtomicBoolean();
             AtomicInteger gaps = new AtomicInteger();

@@ -113,6 +113,9 @@ public final class WaveOptions extends LoadOptions {
     @Option(names = "--http", split = ",", paramLabel = "HOST:PORT", description = "The nodes' HTTP addresses.")
     public List<String> httpAddresses = List.of();
 
+    @Option(names = "--indexed", description = "Index the connections by user.")
+    public boolean indexed;
+
     @Option(names = "--no-leases", description = "Rows belong to no lease.")
     public boolean noLeases;
 

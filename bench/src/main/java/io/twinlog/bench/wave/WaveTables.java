@@ -1,5 +1,6 @@
 package io.twinlog.bench.wave;
 
+import io.twinlog.protocol.IndexDefinition;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.TableBuilder.memoryTable;
 import static io.twinlog.protocol.ColumnType.BOOL;
@@ -98,6 +99,9 @@ final class WaveTables {
         Names names = options.names();
         TableLoader loader = new TableLoader(db, progress);
         loader.createEmpty(List.of(users, permissions, queues, clients, connections, subscriptions, queueOwners));
+        if (options.indexed) {
+            db.tables().createIndex(connections.name(), new IndexDefinition("by_user", List.of("user"), false));
+        }
         int bytes = options.userBytes;
         loader.fill(
                 users,
