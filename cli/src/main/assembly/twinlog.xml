@@ -15,6 +15,7 @@
       <includes>
         <include>twinlog</include>
         <include>scripts/find-jdk</include>
+        <include>scripts/make-node-cache</include>
         <include>scripts/make-start-cache</include>
         <include>examples/agent/broker.py</include>
         <include>examples/artemis/run</include>

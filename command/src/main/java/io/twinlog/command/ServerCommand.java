@@ -1,5 +1,10 @@
 package io.twinlog.command;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import io.twinlog.server.storage.RocksLibrary;
+import io.twinlog.core.node.Node;
+import java.time.Duration;
 import io.twinlog.core.cluster.ForeignFolderException;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
@@ -35,6 +40,8 @@ public final class ServerCommand implements Callable<Integer> {
     /** EX_SOFTWARE of sysexits.h. */
     private static final int EXIT_BUG = 70;
 
+    private static final Duration READY_POLL = Duration.ofMillis(100);
+
     @Mixin
     private ServerOptions options = new ServerOptions();
 
@@ -51,7 +58,7 @@ public final class ServerCommand implements Callable<Integer> {
         // Another node may return at a new address, so this JVM must not repeat what a name stood for before.
         Security.setProperty("networkaddress.cache.ttl", "0");
         Security.setProperty("networkaddress.cache.negative.ttl", "0");
-        ServerSettings settings = options.toSettings();
+        ServerSettings settings = readSettings();
         Thread.setDefaultUncaughtExceptionHandler((_, bug) -> halt(bug));
         if (Runtime.getRuntime().maxMemory() > MemoryBudget.HEAP_BYTES) {
             LOG.warn("The Java heap may grow past the {} MiB that --memory counts", MemoryBudget.HEAP_BYTES >> 20);
@@ -64,14 +71,31 @@ public final class ServerCommand implements Callable<Integer> {
                 server.name(),
                 Address.of(settings.listen()),
                 Address.of(Objects.requireNonNull(settings.http())));
-        if (!settings.cluster().replica()) {
-            Rehearsal.warmUp();
-        }
         // Load the classes for a status now. That takes a fifth of a second, and the first status is often asked of a
         // starved machine.
         var _ = server.status().thenApplyAsync(status -> Json.text(Records.json(status)));
+        if (!settings.cluster().replica()) {
+            // Until then the cluster may be waiting for this node, which needs its cores.
+            while (!server.onLoop(Node::ready).join()) {
+                Thread.sleep(READY_POLL);
+            }
+            Rehearsal.warmUp();
+        }
         new CountDownLatch(1).await();
         return 0;
+    }
+
+    /** Setting up TLS takes a while, so RocksDB is unpacked meanwhile. If that fails, its first use says why. */
+    private ServerSettings readSettings() throws IOException {
+        try (ExecutorService beside = Executors.newSingleThreadExecutor()) {
+            if (options.hasDataFolder()) {
+                var _ = beside.submit(() -> {
+                    RocksLibrary.load();
+                    return true;
+                });
+            }
+            return options.toSettings();
+        }
     }
 
     private void stop(Server server) {

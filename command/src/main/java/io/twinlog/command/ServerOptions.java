@@ -157,6 +157,10 @@ final class ServerOptions {
     }
 
     /** Throws {@link IllegalArgumentException} with the name of any flag that is wrong. */
+    boolean hasDataFolder() {
+        return data != null;
+    }
+
     ServerSettings toSettings() throws IOException {
         if (drainMs < 0) {
             throw new IllegalArgumentException("--drain-ms must not be negative");

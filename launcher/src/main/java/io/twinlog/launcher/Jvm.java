@@ -19,6 +19,14 @@ public final class Jvm {
                 .toList();
     }
 
+    /** The flags for the start cache that the {@code twinlog} script has found. An agent would miss the cached classes. */
+    static List<String> cacheFlags(List<String> others) {
+        String cache = System.getenv("TWINLOG_NODE_CACHE");
+        return cache == null || others.stream().anyMatch(flag -> flag.startsWith("-javaagent"))
+                ? List.of()
+                : List.of("-XX:AOTCache=" + cache, "-Xlog:aot*=off,cds*=off");
+    }
+
     /** A process on this JVM's class path. */
     public static ProcessBuilder process(
             List<String> prefix, List<String> jvmFlags, String mainClass, List<String> arguments) {

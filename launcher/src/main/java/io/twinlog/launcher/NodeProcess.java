@@ -48,6 +48,7 @@ final class NodeProcess {
         }
         arguments.addAll(spec.flags());
         List<String> jvmFlags = new ArrayList<>(Jvm.serverFlags(crowded));
+        jvmFlags.addAll(Jvm.cacheFlags(spec.jvmFlags()));
         jvmFlags.addAll(spec.jvmFlags());
         try {
             Files.createDirectories(folder);

@@ -1,5 +1,21 @@
 package io.twinlog.server.security;
 
+import java.io.StringReader;
+import org.bouncycastle.openssl.PEMKeyPair;
+import org.bouncycastle.openssl.PEMParser;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.IdentityCipherSuiteFilter;
+import io.netty.handler.ssl.JdkSslContext;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.KeyManagerFactory;
+import java.security.spec.InvalidKeySpecException;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.PrivateKey;
+import java.security.KeyFactory;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -42,6 +58,7 @@ record TlsContexts(
         SslContext asClient,
         X509TrustManager trust,
         Instant expires) {
+    private static final Pattern PKCS8 = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)");
     private static final String PROTOCOL = "TLSv1.3";
     private static final List<String> CIPHERS =
             List.of("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256");
@@ -67,12 +84,13 @@ record TlsContexts(
         List<X509Certificate> authorities = certificates(pem.authority, "--tls-ca");
         try {
             X509TrustManager trust = trusting(authorities);
+            KeyManagerFactory keys = keyManagers(privateKey(pem.key, chain.getFirst()), chain);
             return new TlsContexts(
                     pem,
-                    build(forSeat(pem, trust).sslProvider(SslProvider.JDK)),
+                    forPeers(keys, trust),
                     // Clients are asked for no certificate, or browsers would prompt for one.
-                    build(forServer(pem).sslProvider(fastestFor(chain.getFirst()))),
-                    build(forDialing(trust).keyManager(stream(pem.certificate), stream(pem.key))),
+                    build(SslContextBuilder.forServer(keys).sslProvider(fastestFor(chain.getFirst()))),
+                    build(forDialing(trust).keyManager(keys)),
                     build(forDialing(trust)),
                     trust,
                     expiry(chain, authorities));
@@ -99,12 +117,46 @@ record TlsContexts(
                 .endpointIdentificationAlgorithm("HTTPS");
     }
 
-    private static SslContextBuilder forSeat(Pem pem, X509TrustManager trust) {
-        return forServer(pem).trustManager(trust).clientAuth(ClientAuth.OPTIONAL);
+    /** Netty's builder would load all of Bouncy Castle for this, as it would to read any key. That delays a start by a fifth. */
+    private static SslContext forPeers(KeyManagerFactory keys, X509TrustManager trust) throws GeneralSecurityException {
+        SSLContext context = SSLContext.getInstance(PROTOCOL);
+        context.init(keys.getKeyManagers(), new TrustManager[] {trust}, null);
+        return new JdkSslContext(context, false, CIPHERS, IdentityCipherSuiteFilter.INSTANCE, ApplicationProtocolConfig.DISABLED, ClientAuth.OPTIONAL, new String[] {PROTOCOL}, false);
     }
 
-    private static SslContextBuilder forServer(Pem pem) {
-        return SslContextBuilder.forServer(stream(pem.certificate), stream(pem.key));
+    private static PrivateKey privateKey(String pem, X509Certificate certificate) throws IOException, GeneralSecurityException {
+        Matcher pkcs8 = PKCS8.matcher(pem);
+        byte[] encoded = pkcs8.find() ? Base64.getMimeDecoder().decode(pkcs8.group(1)) : olderKey(pem);
+        String algorithm = certificate.getPublicKey().getAlgorithm();
+        try {
+            return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(encoded));
+        } catch (InvalidKeySpecException e) {
+            throw new IOException("--tls-key is not the " + algorithm + " key that --tls-cert needs", e);
+        }
+    }
+
+    /** Converts a key in PKCS #1 or SEC 1, which some tools still write. */
+    private static byte[] olderKey(String pem) throws InvalidKeySpecException {
+        try (PEMParser parser = new PEMParser(new StringReader(pem))) {
+            for (Object item = parser.readObject(); item != null; item = parser.readObject()) {
+                if (item instanceof PEMKeyPair pair) {
+                    return pair.getPrivateKeyInfo().getEncoded();
+                }
+            }
+        } catch (IOException malformed) {
+            throw new InvalidKeySpecException(malformed.getMessage(), malformed);
+        }
+        throw new InvalidKeySpecException("none was found");
+    }
+
+    /** The store never leaves memory, so it is of the type that spends least time on its password. */
+    private static KeyManagerFactory keyManagers(PrivateKey key, List<X509Certificate> chain) throws IOException, GeneralSecurityException {
+        KeyStore store = KeyStore.getInstance("JKS");
+        store.load(null, null);
+        store.setKeyEntry("node", key, new char[0], chain.toArray(X509Certificate[]::new));
+        KeyManagerFactory managers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        managers.init(store, new char[0]);
+        return managers;
     }
 
     private static SslContext build(SslContextBuilder builder) throws IOException {

@@ -7,12 +7,12 @@ import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 
 /** Loads RocksDB's native code. Left to itself, RocksDB leaves a copy in the temporary folder at every kill. */
-final class RocksLibrary {
+public final class RocksLibrary {
     private static boolean loaded;
 
     private RocksLibrary() {}
 
-    static synchronized void load() throws IOException {
+    public static synchronized void load() throws IOException {
         if (loaded) {
             return;
         }

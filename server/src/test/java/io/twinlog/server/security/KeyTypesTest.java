@@ -1,5 +1,7 @@
 package io.twinlog.server.security;
 
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -69,6 +71,19 @@ class KeyTypesTest {
                 .isTrue();
     }
 
+    @Test
+    void aKeyInPkcs1IsRead() throws Exception {
+        KeyPair authority = keys("secp256r1");
+        KeyPair own = KeyPairGenerator.getInstance("RSA").generateKeyPair();
+        byte[] pkcs1 = PrivateKeyInfo.getInstance(own.getPrivate().getEncoded()).getPrivateKey().getOctets();
+        Tls node = node(authority, own, file("RSA PRIVATE KEY", pkcs1));
+
+        assertThatCode(() -> node.checkFor(HOST)).doesNotThrowAnyException();
+        SslHandler called = node.accept(ALLOCATOR);
+        TlsContexts.handshake(node.dial(ALLOCATOR, HOST, 0), called);
+        assertThat(called.handshakeFuture().isSuccess()).isTrue();
+    }
+
     /** The other end, at a node with a usual key that takes the caller for a client, as it does a peer of 0.5.0. */
     private SslHandler accepted(SslHandler caller, KeyPair authority, int level) throws Exception {
         Tls node = node(authority, "secp256r1");
@@ -89,9 +104,13 @@ class KeyTypesTest {
 
     private Tls node(KeyPair authority, String type) throws Exception {
         KeyPair own = keys(type);
+        return node(authority, own, file("PRIVATE KEY", own.getPrivate().getEncoded()));
+    }
+
+    private Tls node(KeyPair authority, KeyPair own, Path key) throws Exception {
         return new Tls(
                 certificate(new X500Name("OU=" + Tls.NODE_UNIT + ",CN=" + HOST), own, authority),
-                file("PRIVATE KEY", own.getPrivate().getEncoded()),
+key,
                 certificate(AUTHORITY, authority, authority));
     }
 

@@ -1,0 +1,54 @@
+package io.twinlog.cli;
+
+import io.twinlog.launcher.Waiting;
+import java.time.Duration;
+import io.twinlog.launcher.LocalSecurity;
+import io.twinlog.launcher.NodeSpec;
+import io.twinlog.server.rehearsal.Rehearsal;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The run from which {@code scripts/make-start-cache} makes a node's cache. It starts three nodes with TLS in this process and
+ * the current folder, and uses them, so that the classes which a node needs are loaded.
+ */
+public final class NodeTraining {
+    private static final List<String> COMMANDS = List.of(
+            "table create d --storage disk --key id:string --column n:int64",
+            "table create m --storage memory --key id:string --column n:int64",
+            "put d id=a n=1",
+            "put m id=a n=1",
+            "scan d");
+
+    private NodeTraining() {}
+
+    public static void main(String[] arguments) {
+        Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> {
+            failure.printStackTrace();
+            System.exit(1);
+        });
+        Rehearsal.warmUp();
+        LocalSecurity security = LocalSecurity.create(Path.of("."));
+        List<NodeSpec> nodes = NodeSpec.onLoopback(3);
+        String seats = nodes.stream().map(node -> node.name() + "=" + node.seat()).collect(Collectors.joining(","));
+        for (NodeSpec node : nodes) {
+            String server = "server --name %1$s --data %1$s --http %2$s --seats %3$s".formatted(node.name(), node.http(), seats);
+            Thread.ofPlatform().start(() -> System.exit(run(server, security.flags())));
+        }
+        List<String> access = List.of(
+                "--connect=" + nodes.getFirst().seat(),
+                "--tls-ca=" + security.files().authority(),
+                "--token-file=" + security.files().rootToken(),
+                "--timeout-ms=120000");
+        boolean done = COMMANDS.stream().allMatch(command -> run(command, access) == 0)
+                && Waiting.until(() -> run("status --json", access) == 0, Duration.ofMinutes(1));
+        System.exit(done ? 0 : 1);
+    }
+
+    private static int run(String words, List<String> flags) {
+        String[] arguments = Stream.concat(Stream.of(words.split(" ", -1)), flags.stream()).toArray(String[]::new);
+        return Main.commandFor(arguments).execute(arguments);
+    }
+}
