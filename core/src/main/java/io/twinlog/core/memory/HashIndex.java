@@ -26,6 +26,7 @@ final class HashIndex {
     private static final int SPLIT_AT = Segment.BUCKETS * 13 / 2;
     private static final int MERGED_PER_BUCKET = 3;
     private static final int SAMPLED_BUCKETS = 8;
+    private static final int FILLED_SAMPLE = 16;
     private static final VarHandle ENTRY = MethodHandles.arrayElementVarHandle(long[].class);
 
     private final int owner;
@@ -103,7 +104,7 @@ final class HashIndex {
             long entry = entryOf(hash);
             long segment = TaggedAddress.block(entry);
             int bucketSize = Bucket.size(bucketIn(entry, hash));
-            int size = Segment.size(segment, 0, Segment.BUCKETS);
+            int size = expectedSize(entry, hash);
             if (size < SPLIT_AT && bucketSize < BUNCHED_BUCKET) {
                 return true;
             }
@@ -111,6 +112,19 @@ final class HashIndex {
                 return (size < SPLIT_AT * 3 / 2 && bucketSize < 2 * BUNCHED_BUCKET) || !noteOverdue(segment, hash);
             }
         }
+    }
+
+    /**
+     * The entries in the hash's segment. A copy fills a segment from its start, so one whose end is still sparse is judged by
+     * the buckets before this hash, with a margin for chance. It is then split before most of its entries have come.
+     */
+    private static int expectedSize(long entry, int hash) {
+        long segment = TaggedAddress.block(entry);
+        if (Segment.size(segment, Segment.BUCKETS - SAMPLED_BUCKETS, SAMPLED_BUCKETS) > 2 * SAMPLED_BUCKETS) {
+            return Segment.size(segment, 0, Segment.BUCKETS);
+        }
+        int first = Segment.bucketIndex(depthIn(entry), hash) - FILLED_SAMPLE;
+        return first < 0 ? 0 : Segment.size(segment, first, FILLED_SAMPLE) * (Segment.BUCKETS / FILLED_SAMPLE) * 3 / 4;
     }
 
     /** A segment is noted by a hash in its fullest bucket, since that may be the only reason to split it. */

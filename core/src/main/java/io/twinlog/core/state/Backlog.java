@@ -115,6 +115,12 @@ public final class Backlog {
         Round round = openRound();
         round.addSource(rows.array());
         rows.addTo(round.images);
+        round.hasCopiedRows = true;
+        // A pass can bring many parts, and the appliers must not stand idle until its end.
+        finishWritten();
+        if (!started && !rounds.isEmpty()) {
+            startFirst();
+        }
     }
 
     private Round openRound() {
@@ -139,7 +145,7 @@ public final class Backlog {
      * @param awaited whether a reader or a watcher waits for the next entries
      */
     public void poll(long nowNanos, boolean awaited) {
-        while (!rounds.isEmpty() && nowNanos - rounds.getFirst().sinceNanos >= MOST_LAG_NANOS) {
+        while (!rounds.isEmpty() && !rounds.getFirst().hasCopiedRows && nowNanos - rounds.getFirst().sinceNanos >= MOST_LAG_NANOS) {
             finishFirst();
         }
         if (!readersGoNext && !started && waitNanos(nowNanos, awaited) == 0) {
@@ -155,8 +161,10 @@ public final class Backlog {
             return Long.MAX_VALUE;
         }
         Round first = rounds.getFirst();
-        if (started ? appliers.areDone() : awaited || isFull(first)) {
+        if (started ? appliers.areDone() : awaited || first.hasCopiedRows || isFull(first)) {
             return 0;
+        } else if (first.hasCopiedRows) {
+            return Long.MAX_VALUE;
         }
         return Math.max(0, first.sinceNanos + (started ? MOST_LAG_NANOS : GATHERING_NANOS) - nowNanos);
     }

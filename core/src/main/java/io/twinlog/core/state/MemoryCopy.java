@@ -26,7 +26,7 @@ public final class MemoryCopy {
     private final MemoryState state;
     private final boolean first;
     private final boolean listsLackedEntries;
-    private final ByteSink rows = new ByteSink();
+    private final ByteSink rows;
     private final CRC32C keyHash = new CRC32C();
     private final int stripe;
     private final int stripes;
@@ -37,6 +37,7 @@ public final class MemoryCopy {
      * must not derive more than the builds have made so far, for which there may be no room. */
     public MemoryCopy(MemoryState state, byte[] cursor, int partBytes) {
         this.state = state;
+        this.rows = new ByteSink(partBytes + partBytes / 8);
         this.listsLackedEntries = buildsMemoryIndex(state.schema());
         this.first = cursor.length == 0;
         ByteSource in = new ByteSource(cursor);
@@ -68,9 +69,7 @@ public final class MemoryCopy {
 
     private void readTable(int id, byte @Nullable [] after, int partBytes) {
         state.tables().owned(id).scan(START, null, after, (row, keyLength, valueLength) -> {
-            keyHash.reset();
-            keyHash.update(row, 0, keyLength);
-            if (keyHash.getValue() % stripes == stripe) {
+            if (stripes == 1 || stripeOf(row, keyLength) == stripe) {
                 rows.writeVarLong((long) id << 1).writeBytes(row, 0, keyLength);
                 rows.writeOptionalBytes(row, keyLength, valueLength);
             }
@@ -83,6 +82,12 @@ public final class MemoryCopy {
             }
             return next == null;
         });
+    }
+
+    private long stripeOf(byte[] row, int keyLength) {
+        keyHash.reset();
+        keyHash.update(row, 0, keyLength);
+        return keyHash.getValue() % stripes;
     }
 
     private void listLackedEntries() {

@@ -25,6 +25,9 @@ final class Round {
     /** The mark that ends its last entry. The tables must be seen exactly there. */
     byte @Nullable [] mark;
 
+    /** Then no reader or failover waits for it, and the loop does better to receive the next parts. */
+    boolean hasCopiedRows;
+
     private long bytes;
 
     Round(RowImages images, long sinceNanos) {
