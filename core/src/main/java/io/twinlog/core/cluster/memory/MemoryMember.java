@@ -27,6 +27,7 @@ public final class MemoryMember {
     private final MemoryLog storage;
     private @Nullable MemoryFetch fetch;
     private boolean up;
+    private boolean everLed;
 
     /** The tables must be about to begin the epoch. */
     public MemoryMember(Context context, Peers peers, EpochTables tables, Epoch epoch) {
@@ -101,6 +102,12 @@ public final class MemoryMember {
     }
 
     private long copy() {
+        everLed = everLed || group.raft.leader() != null
+                || peers.present().stream().anyMatch(peer -> peer.inOurEpoch() && peer.report().memoryLed());
+        if (!up && !everLed) {
+            // Only a leader can give this node a vote. A reset may come instead, and would throw the copy away.
+            return Long.MAX_VALUE;
+        }
         if (fetch == null) {
             fetch = new MemoryFetch(
                     context,

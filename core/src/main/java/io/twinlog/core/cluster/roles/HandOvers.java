@@ -41,6 +41,7 @@ final class HandOvers {
     private List<String> better = List.of();
 
     private long nextAttemptAt;
+    private long deferredAt = Long.MAX_VALUE;
     private @Nullable String heir;
     private long heirUntil = Peer.NEVER;
 
@@ -114,6 +115,30 @@ final class HandOvers {
                     // Nothing commits during a hand-over, so one that fails is not tried again at once.
                     nextAttemptAt = own.stopping() ? now : now + context.pace.patience();
                 });
+    }
+
+    /**
+     * For a disk leader that is about to reset the memory tables. If it has just started, it first tries for a moment to give
+     * the lead to a node that kept running, whose code is compiled. Returns whether it is still trying.
+     */
+    boolean defersToSurvivor(DiskMember disk, Standing own) {
+        List<Peer> survivors = peers.present().stream()
+                .filter(peer -> peer.inOurEpoch() && peer.standing().up() && peer.standing().diskHealthy())
+                .toList();
+        if (own.up() || survivors.isEmpty()) {
+            return false;
+        }
+        deferredAt = Math.min(deferredAt, context.now());
+        if (context.now() - deferredAt >= context.pace.silence()) {
+            return false;
+        }
+        if (!disk.group.raft.isHandingOver()) {
+            successor(disk, survivors::contains).ifPresent(successor -> {
+                LOG.info("{} hands the lead to {}, which has kept running", context.name(), successor.seat);
+                begin(successor, disk.group, null);
+            });
+        }
+        return true;
     }
 
     /** Hands over both logs at once if this machine is sick, because it would be slow to take a second step. */

@@ -93,9 +93,9 @@ final class SeatedNode implements Participant {
         this.gossip = new Gossip(context, peers, witness, deathWatch, this::report);
         this.voters = new Voters(context, peers);
         this.evidence = new LossEvidence(context, peers, this::testimony);
-        this.steward = new Steward(context, peers, evidence);
         this.checkup = new Checkup(context, peers);
         this.handOvers = new HandOvers(context, peers, checkup);
+        this.steward = new Steward(context, peers, evidence, handOvers);
         this.leadership = new Leadership(context);
         this.takeOver = new TakeOver(context, peers);
         this.stopGuard = new StopGuard(context, peers, members, deathWatch);

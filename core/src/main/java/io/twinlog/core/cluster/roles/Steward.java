@@ -44,6 +44,7 @@ final class Steward {
     private final Context context;
     private final Peers peers;
     private final LossEvidence evidence;
+    private final HandOvers handOvers;
     /** The last amendment proposed here. Nothing else is decided until it has been applied. */
     private Position amendment = Position.START;
     /** An empty entry that the disks are tried with before the seats change. */
@@ -51,7 +52,8 @@ final class Steward {
 
     private long trialWantedAt = Peer.NEVER;
 
-    Steward(Context context, Peers peers, LossEvidence evidence) {
+    Steward(Context context, Peers peers, LossEvidence evidence, HandOvers handOvers) {
+        this.handOvers = handOvers;
         this.context = context;
         this.peers = peers;
         this.evidence = evidence;
@@ -71,7 +73,9 @@ final class Steward {
         }
         String cause = evidence.find(own.up(), List.of());
         if (cause != null) {
-            reset(disk, lowestEpochAfterLoss(disk, own), cause);
+            if (!handOvers.defersToSurvivor(disk, own)) {
+                reset(disk, lowestEpochAfterLoss(disk, own), cause);
+            }
         } else if (roster.changing() && Voters.seated(disk.group, roster) && memorySeated(own)) {
             Coverage.SEATS_CHANGE_ENDED.mark();
             LOG.info("The seats are now {}", Seat.names(roster.seats()));
