@@ -1,11 +1,11 @@
 package io.twinlog.cli;
 
-import io.twinlog.launcher.Waiting;
-import java.time.Duration;
 import io.twinlog.launcher.LocalSecurity;
 import io.twinlog.launcher.NodeSpec;
+import io.twinlog.launcher.Waiting;
 import io.twinlog.server.rehearsal.Rehearsal;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,9 +32,11 @@ public final class NodeTraining {
         Rehearsal.warmUp();
         LocalSecurity security = LocalSecurity.create(Path.of("."));
         List<NodeSpec> nodes = NodeSpec.onLoopback(3);
-        String seats = nodes.stream().map(node -> node.name() + "=" + node.seat()).collect(Collectors.joining(","));
+        String seats =
+                nodes.stream().map(node -> node.name() + "=" + node.seat()).collect(Collectors.joining(","));
         for (NodeSpec node : nodes) {
-            String server = "server --name %1$s --data %1$s --http %2$s --seats %3$s".formatted(node.name(), node.http(), seats);
+            String server = "server --name %1$s --data %1$s --http %2$s --seats %3$s"
+                    .formatted(node.name(), node.http(), seats);
             Thread.ofPlatform().start(() -> System.exit(run(server, security.flags())));
         }
         List<String> access = List.of(
@@ -48,7 +50,8 @@ public final class NodeTraining {
     }
 
     private static int run(String words, List<String> flags) {
-        String[] arguments = Stream.concat(Stream.of(words.split(" ", -1)), flags.stream()).toArray(String[]::new);
+        String[] arguments =
+                Stream.concat(Stream.of(words.split(" ", -1)), flags.stream()).toArray(String[]::new);
         return Main.commandFor(arguments).execute(arguments);
     }
 }

@@ -37,7 +37,8 @@ final class OwnerWatch implements Consumer<WatchEvent> {
         for (WatchEvent.Change change : batch.changes()) {
             String id = change.row().getString("id");
             if (change.version().compareTo(through) <= 0
-                    || (owners.containsKey(id) && !ownerIn(change.oldRow()).equals(owners.put(id, ownerIn(change.newRow()))))) {
+                    || (owners.containsKey(id)
+                            && !ownerIn(change.oldRow()).equals(owners.put(id, ownerIn(change.newRow()))))) {
                 wrong.add("a watch skipped or repeated a change of " + id + " at " + change.version());
             }
         }

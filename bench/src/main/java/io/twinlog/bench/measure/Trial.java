@@ -1,7 +1,5 @@
 package io.twinlog.bench.measure;
 
-import io.twinlog.client.Twinlog;
-import java.util.stream.Stream;
 import io.twinlog.bench.RunOptions;
 import io.twinlog.bench.claim.Claims;
 import io.twinlog.bench.claim.TwinlogClaims;
@@ -10,6 +8,7 @@ import io.twinlog.bench.load.Workload;
 import io.twinlog.bench.wave.Wave;
 import io.twinlog.bench.wave.WaveOptions;
 import io.twinlog.client.Options;
+import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.Waiting;
 import java.time.Duration;
@@ -21,6 +20,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One measurement in progress: its cluster, its workload, and what it has noted. */

@@ -1,18 +1,14 @@
 package io.twinlog.bench.measure;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.function.Function;
-import java.util.Map;
-import io.twinlog.bench.load.Driver;
-import io.twinlog.client.Scan;
-import io.twinlog.client.Row;
-import io.twinlog.client.Reads;
-import io.twinlog.client.Mirror;
 import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinlog.bench.load.Driver;
 import io.twinlog.bench.load.Figures;
+import io.twinlog.client.Mirror;
+import io.twinlog.client.Reads;
+import io.twinlog.client.Row;
+import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.Watch;
@@ -22,13 +18,16 @@ import io.twinlog.protocol.Version;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -68,7 +67,10 @@ final class WatchFleet implements AutoCloseable {
         try (WatchFleet fleet = new WatchFleet(trial)) {
             fleet.forEach(Watcher::open);
             String users = trial.waveTable("users");
-            List<Mirror> mirrors = fleet.clients.stream().limit(MIRRORS).map(client -> client.mirror(users)).toList();
+            List<Mirror> mirrors = fleet.clients.stream()
+                    .limit(MIRRORS)
+                    .map(client -> client.mirror(users))
+                    .toList();
             trial.note("shareOfPeak", peak(trial) / alone);
             Figures figures = trial.during(Duration.ofSeconds(1), fleet::noteCalmLag);
             fleet.check(mirrors, users);
@@ -80,15 +82,21 @@ final class WatchFleet implements AutoCloseable {
     /** The second of two runs, since the first meets code that is not yet compiled. */
     private static double peak(Trial trial) {
         var _ = trial.wave().driver().run(Driver.FLAT_OUT, PHASE, _ -> {});
-        return trial.wave().driver().run(Driver.FLAT_OUT, PHASE, second -> trial.progress.accept("peak " + second.summary())).committedPerSecond();
+        return trial.wave()
+                .driver()
+                .run(Driver.FLAT_OUT, PHASE, second -> trial.progress.accept("peak " + second.summary()))
+                .committedPerSecond();
     }
 
     private void check(List<Mirror> mirrors, String table) {
         Reads reads = clients.getFirst().reads();
         Version end = reads.scan(Scan.of(table).limit(1)).version();
-        trial.await("the mirrors", () -> mirrors.stream().allMatch(mirror -> mirror.version().compareTo(end) >= 0));
+        trial.await(
+                "the mirrors",
+                () -> mirrors.stream().allMatch(mirror -> mirror.version().compareTo(end) >= 0));
         Map<String, Long> expected = revisions(reads.list(Scan.of(table)));
-        if (!mirrors.stream().allMatch(mirror -> revisions(mirror.rows().stream()).equals(expected))) {
+        if (!mirrors.stream()
+                .allMatch(mirror -> revisions(mirror.rows().stream()).equals(expected))) {
             trial.workload().wrongAnswers().add("a mirror differs from " + table);
         }
     }

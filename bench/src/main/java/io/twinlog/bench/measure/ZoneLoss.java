@@ -42,7 +42,12 @@ final class ZoneLoss implements AutoCloseable {
     }
 
     private Figures run() {
-        List<String> ids = clients.getFirst().reads().list(Scan.of(table)).limit(WATCHED_IDS).map(row -> row.getString("id")).toList();
+        List<String> ids = clients.getFirst()
+                .reads()
+                .list(Scan.of(table))
+                .limit(WATCHED_IDS)
+                .map(row -> row.getString("id"))
+                .toList();
         Map<String, String> owners = ownersOf(ids);
         owners.forEach((id, owner) -> watch(List.of(Value.of(id)), Map.of(id, owner)));
         IntStream.range(0, WHOLE_WATCHES).forEach(_ -> watch(List.of(), owners));
@@ -62,20 +67,29 @@ final class ZoneLoss implements AutoCloseable {
     }
 
     private Map<String, String> ownersOf(List<String> ids) {
-        return ids.stream().collect(toMap(id -> id, id -> OwnerWatch.ownerIn(clients.getFirst().get(table, with("id", id)).orElse(null))));
+        return ids.stream()
+                .collect(toMap(
+                        id -> id,
+                        id -> OwnerWatch.ownerIn(
+                                clients.getFirst().get(table, with("id", id)).orElse(null))));
     }
 
     private void loseAZone() {
         List<NodeSpec> nodes = Recoveries.managerFirst(trial);
         // Zones take the seats in turn.
-        String[] silent = IntStream.range(0, nodes.size() / 3).mapToObj(i -> nodes.get(3 * i).name()).toArray(String[]::new);
+        String[] silent = IntStream.range(0, nodes.size() / 3)
+                .mapToObj(i -> nodes.get(3 * i).name())
+                .toArray(String[]::new);
         trial.progress.accept("kill -STOP " + String.join(", ", silent));
         long start = System.nanoTime();
         trial.cluster.pause(silent);
         IntStream.range(0, trial.options.brokers / 3).forEach(wave::killBroker);
         trial.noteMillis("backInMs", start, trial.await("every device", wave::everyDeviceIsIn));
         Version back = clients.getFirst().reads().scan(Scan.of(table).limit(1)).version();
-        trial.noteMillis("seenMs", start, trial.await("the watches", () -> watches.stream().allMatch(watch -> watch.hasReached(back))));
+        trial.noteMillis(
+                "seenMs",
+                start,
+                trial.await("the watches", () -> watches.stream().allMatch(watch -> watch.hasReached(back))));
         trial.cluster.resume(silent);
         trial.await("the silent nodes", () -> List.of(silent).stream().allMatch(trial.cluster::isReady));
     }

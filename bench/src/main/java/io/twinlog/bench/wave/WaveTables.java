@@ -1,6 +1,5 @@
 package io.twinlog.bench.wave;
 
-import io.twinlog.protocol.IndexDefinition;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.TableBuilder.memoryTable;
 import static io.twinlog.protocol.ColumnType.BOOL;
@@ -12,6 +11,7 @@ import io.twinlog.bench.load.Names;
 import io.twinlog.bench.load.TableLoader;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.TableDefinition;
 import java.util.List;
 import java.util.Objects;

@@ -13,6 +13,8 @@ import java.util.stream.Stream;
  * and a hand-over prefers the same order. So each node can tell for itself whether it should keep warm.
  */
 public final class Succession {
+    private static final int FOLLOWERS_FOR_TWO_HEIRS = 6;
+
     private Succession() {}
 
     public static Comparator<String> orderAfter(String leader) {
@@ -20,7 +22,7 @@ public final class Succession {
                 .thenComparing(Comparator.naturalOrder());
     }
 
-    /** Whether this node is an <i>heir</i>: the first in line, or the first that would outlive the leader's rack. */
+    /** Whether this node is an <i>heir</i>: among the first in line, or the first that would outlive the leader's rack. */
     public static boolean isHeir(ClusterStatus status) {
         String leader = status.disk().leader();
         if (leader == null || !status.ready()) {
@@ -37,6 +39,8 @@ public final class Succession {
         String leadersRack = racks.getOrDefault(leader, "");
         Stream<String> outsideRack =
                 line.stream().filter(seat -> !racks.getOrDefault(seat, "").equals(leadersRack));
-        return Stream.concat(line.stream().limit(1), outsideRack.limit(1)).anyMatch(status.node()::equals);
+        // Warming up takes longer than a second failure may. In a small cluster, two at once would slow every commit.
+        int heirs = line.size() >= FOLLOWERS_FOR_TWO_HEIRS ? 2 : 1;
+        return Stream.concat(line.stream().limit(heirs), outsideRack.limit(1)).anyMatch(status.node()::equals);
     }
 }

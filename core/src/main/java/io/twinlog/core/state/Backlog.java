@@ -145,7 +145,9 @@ public final class Backlog {
      * @param awaited whether a reader or a watcher waits for the next entries
      */
     public void poll(long nowNanos, boolean awaited) {
-        while (!rounds.isEmpty() && !rounds.getFirst().hasCopiedRows && nowNanos - rounds.getFirst().sinceNanos >= MOST_LAG_NANOS) {
+        while (!rounds.isEmpty()
+                && !rounds.getFirst().hasCopiedRows
+                && nowNanos - rounds.getFirst().sinceNanos >= MOST_LAG_NANOS) {
             finishFirst();
         }
         if (!readersGoNext && !started && waitNanos(nowNanos, awaited) == 0) {

@@ -83,11 +83,11 @@ final class Drill implements AutoCloseable {
                 servers.forEach(server -> server.pauseIfFollowing(PAUSE));
             }
             made += load(callers, traffic, Math.ceilDiv(calls, ACTS), piles ? PILED_BURSTS : OPEN_BURSTS);
-            if (HAND_OVERS_AFTER_ACTS.contains(act)) {
+            if (HAND_OVERS_AFTER_ACTS.contains(act) && isWanted.getAsBoolean()) {
                 servers.forEach(ToyServer::handOverIfLeading);
             }
         }
-        bursts.forEach(CompletableFuture::join);
+        bursts.forEach(this::awaitIfWanted);
         if (bug != null) {
             throw new IllegalStateException("a toy node has stopped", bug);
         }
@@ -103,10 +103,17 @@ final class Drill implements AutoCloseable {
             bursts.add(interactive ? transact(caller, draws) : send(caller, draws));
             made += draws.size();
             while (bursts.size() > openBursts) {
-                bursts.remove().join();
+                awaitIfWanted(bursts.remove());
             }
         }
         return made;
+    }
+
+    /** A node that has taken over needs its cores for real calls, so the open ones here are abandoned. */
+    private void awaitIfWanted(CompletableFuture<Void> burst) {
+        if (isWanted.getAsBoolean()) {
+            burst.join();
+        }
     }
 
     private static LeaseId holdLease(Twinlog db) {

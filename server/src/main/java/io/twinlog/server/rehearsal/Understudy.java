@@ -25,6 +25,7 @@ public final class Understudy implements AutoCloseable {
 
     private static final int CALLS = 600_000;
     private static final long LOOK_MILLIS = 250;
+    private static final long LEAD_LOOK_MILLIS = 10;
 
     /** A node becomes an heir in a failover, which needs the processors more. */
     private static final int LOOKS_BEFORE_DRILL = 8;
@@ -37,6 +38,7 @@ public final class Understudy implements AutoCloseable {
     private static final long QUICKLY_COLLECTED_BYTES = 384 << 20;
 
     private final Node node;
+    private final Executor loop;
     private final Supplier<Clock> clocks;
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().name("understudy").daemon().factory());
@@ -46,6 +48,7 @@ public final class Understudy implements AutoCloseable {
 
     public Understudy(Node node, Executor loop, Supplier<Clock> clocks) {
         this.node = node;
+        this.loop = loop;
         this.clocks = clocks;
         var _ = threads.scheduleWithFixedDelay(
                 () -> loop.execute(this::look), LOOK_MILLIS, LOOK_MILLIS, TimeUnit.MILLISECONDS);
@@ -53,7 +56,6 @@ public final class Understudy implements AutoCloseable {
 
     /** Call this on the node's loop. */
     private void look() {
-        leads = node.cluster().leadership() != 0;
         looksAsHeir = node.isHeir() ? looksAsHeir + 1 : 0;
         if (looksAsHeir >= LOOKS_BEFORE_DRILL
                 && !DRILLED.get()
@@ -65,6 +67,10 @@ public final class Understudy implements AutoCloseable {
         }
     }
 
+    private void noteLead() {
+        leads = node.cluster().leadership() != 0;
+    }
+
     private static boolean isInEarnestUse(EngineStatus status) {
         return status.memoryUsedBytes() >= EARNEST_TABLE_BYTES
                 || status.applied().position() >= EARNEST_TRANSACTIONS;
@@ -73,6 +79,8 @@ public final class Understudy implements AutoCloseable {
     /** Nothing depends on it but speed, so a failure is only logged. A node that takes over warms up on real calls. */
     private void drill() {
         LOG.info("This node is next in line to be the lock manager, so it warms up for a few seconds");
+        var watching = threads.scheduleWithFixedDelay(
+                () -> loop.execute(this::noteLead), 0, LEAD_LOOK_MILLIS, TimeUnit.MILLISECONDS);
         try {
             int made = NodeLog.muted(() -> {
                 try (Drill drill = new Drill(clocks, () -> !leads && !threads.isShutdown())) {
@@ -86,6 +94,8 @@ public final class Understudy implements AutoCloseable {
             LOG.info("The warm-up has ended, after {} calls to a toy cluster", made);
         } catch (RuntimeException failure) {
             LOG.warn("The warm-up failed, so a failover to this node may be slower", failure);
+        } finally {
+            watching.cancel(false);
         }
     }
 

@@ -1,26 +1,13 @@
 package io.twinlog.server.security;
 
-import java.io.StringReader;
-import org.bouncycastle.openssl.PEMKeyPair;
-import org.bouncycastle.openssl.PEMParser;
-import io.netty.handler.ssl.ApplicationProtocolConfig;
-import io.netty.handler.ssl.IdentityCipherSuiteFilter;
-import io.netty.handler.ssl.JdkSslContext;
-import javax.net.ssl.TrustManager;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.KeyManagerFactory;
-import java.security.spec.InvalidKeySpecException;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.security.PrivateKey;
-import java.security.KeyFactory;
-import java.util.Base64;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.IdentityCipherSuiteFilter;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -28,22 +15,35 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.KeyStore;
+import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECPublicKey;
+import java.security.spec.InvalidKeySpecException;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
+import org.bouncycastle.openssl.PEMKeyPair;
+import org.bouncycastle.openssl.PEMParser;
 
 /**
  * What one reading of a node's certificate, key and authority gives.
@@ -121,10 +121,19 @@ record TlsContexts(
     private static SslContext forPeers(KeyManagerFactory keys, X509TrustManager trust) throws GeneralSecurityException {
         SSLContext context = SSLContext.getInstance(PROTOCOL);
         context.init(keys.getKeyManagers(), new TrustManager[] {trust}, null);
-        return new JdkSslContext(context, false, CIPHERS, IdentityCipherSuiteFilter.INSTANCE, ApplicationProtocolConfig.DISABLED, ClientAuth.OPTIONAL, new String[] {PROTOCOL}, false);
+        return new JdkSslContext(
+                context,
+                false,
+                CIPHERS,
+                IdentityCipherSuiteFilter.INSTANCE,
+                ApplicationProtocolConfig.DISABLED,
+                ClientAuth.OPTIONAL,
+                new String[] {PROTOCOL},
+                false);
     }
 
-    private static PrivateKey privateKey(String pem, X509Certificate certificate) throws IOException, GeneralSecurityException {
+    private static PrivateKey privateKey(String pem, X509Certificate certificate)
+            throws IOException, GeneralSecurityException {
         Matcher pkcs8 = PKCS8.matcher(pem);
         byte[] encoded = pkcs8.find() ? Base64.getMimeDecoder().decode(pkcs8.group(1)) : olderKey(pem);
         String algorithm = certificate.getPublicKey().getAlgorithm();
@@ -150,7 +159,8 @@ record TlsContexts(
     }
 
     /** The store never leaves memory, so it is of the type that spends least time on its password. */
-    private static KeyManagerFactory keyManagers(PrivateKey key, List<X509Certificate> chain) throws IOException, GeneralSecurityException {
+    private static KeyManagerFactory keyManagers(PrivateKey key, List<X509Certificate> chain)
+            throws IOException, GeneralSecurityException {
         KeyStore store = KeyStore.getInstance("JKS");
         store.load(null, null);
         store.setKeyEntry("node", key, new char[0], chain.toArray(X509Certificate[]::new));

@@ -1,7 +1,5 @@
 package io.twinlog.server.security;
 
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -18,6 +16,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
@@ -25,6 +24,7 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,7 +75,9 @@ class KeyTypesTest {
     void aKeyInPkcs1IsRead() throws Exception {
         KeyPair authority = keys("secp256r1");
         KeyPair own = KeyPairGenerator.getInstance("RSA").generateKeyPair();
-        byte[] pkcs1 = PrivateKeyInfo.getInstance(own.getPrivate().getEncoded()).getPrivateKey().getOctets();
+        byte[] pkcs1 = PrivateKeyInfo.getInstance(own.getPrivate().getEncoded())
+                .getPrivateKey()
+                .getOctets();
         Tls node = node(authority, own, file("RSA PRIVATE KEY", pkcs1));
 
         assertThatCode(() -> node.checkFor(HOST)).doesNotThrowAnyException();
@@ -110,7 +112,7 @@ class KeyTypesTest {
     private Tls node(KeyPair authority, KeyPair own, Path key) throws Exception {
         return new Tls(
                 certificate(new X500Name("OU=" + Tls.NODE_UNIT + ",CN=" + HOST), own, authority),
-key,
+                key,
                 certificate(AUTHORITY, authority, authority));
     }
 

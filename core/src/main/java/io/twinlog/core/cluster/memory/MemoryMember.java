@@ -102,8 +102,10 @@ public final class MemoryMember {
     }
 
     private long copy() {
-        everLed = everLed || group.raft.leader() != null
-                || peers.present().stream().anyMatch(peer -> peer.inOurEpoch() && peer.report().memoryLed());
+        everLed = everLed
+                || group.raft.leader() != null
+                || peers.present().stream()
+                        .anyMatch(peer -> peer.inOurEpoch() && peer.report().memoryLed());
         if (!up && !everLed) {
             // Only a leader can give this node a vote. A reset may come instead, and would throw the copy away.
             return Long.MAX_VALUE;

@@ -123,7 +123,9 @@ final class HandOvers {
      */
     boolean defersToSurvivor(DiskMember disk, Standing own) {
         List<Peer> survivors = peers.present().stream()
-                .filter(peer -> peer.inOurEpoch() && peer.standing().up() && peer.standing().diskHealthy())
+                .filter(peer -> peer.inOurEpoch()
+                        && peer.standing().up()
+                        && peer.standing().diskHealthy())
                 .toList();
         if (own.up() || survivors.isEmpty()) {
             return false;
