@@ -31,9 +31,14 @@ final class Bucket {
         return block & (-matches >> 31);
     }
 
+    /** {@link #next} without a look at that line. */
+    static long guessNext(long line) {
+        return linked(line) == 0 ? 0 : TaggedAddress.blockAt(line + LAST_CELL);
+    }
+
     /** The overflow line after this one, or 0. */
     static long next(long line) {
-        long next = linked(line) == 0 ? 0 : TaggedAddress.blockAt(line + LAST_CELL);
+        long next = guessNext(line);
         return next != 0 && Block.sizeClass(next) == SizeClass.OVERFLOW_LINE ? next : 0;
     }
 

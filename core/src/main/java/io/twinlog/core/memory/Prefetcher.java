@@ -126,6 +126,11 @@ final class Prefetcher {
         int present = 0;
         for (int i = 0, size = inBuckets.restart(); i < size; i++) {
             int search = numbers[i];
+            // A delete goes to the end of the bucket even if it finds its key in this line.
+            long overflow = Bucket.guessNext(places[search]);
+            if (overflow != 0) {
+                warmer.add(overflow);
+            }
             places[search] = Bucket.guess(places[search], hashes[search]);
             // Whether a key is present is as good as random, so a branch here would often be mispredicted.
             numbers[present] = search;

@@ -37,7 +37,7 @@ final class Rows {
         Block.setLengths(row, keyLength, valueLength);
         Memory.write(Block.keyAddress(row), key.array(), key.offset(), keyLength);
         if (inline) {
-            Memory.write(valueAddress(row), value, valueOffset, valueLength);
+            Memory.write(Block.keyAddress(row) + keyLength, value, valueOffset, valueLength);
         } else {
             writePieces(allocator, owner, valueAddress(row), value, valueOffset, valueLength);
         }

@@ -104,7 +104,7 @@ final class ImageWriter {
     /** A latch is held for one write alone, so one that is met is soon free. */
     private void writeOne(int image, RowKey key) {
         int id = images.tableId(image);
-        TableAccess way = access.forOwnKey(tables.table(id), key);
+        TableAccess way = appliers == 1 ? access : access.forOwnKey(tables.table(id), key);
         int start = oldRows.size();
         while (tables.write(way, id, key, key.array(), images.valueOffset(image), images.valueLength(image), oldRows)
                 == TableAccess.BUSY) {

@@ -106,15 +106,16 @@ public final class MemoryTables {
             leaseWrites++;
         }
         int oldLength;
-        if (table(id).isIndex()) {
+        MemoryTable table = table(id);
+        if (table.isIndex()) {
             oldLength = length == Writes.NONE ? Writes.NONE : addEntry(access, id, key);
         } else if (length == Writes.NONE) {
-            oldLength = access.remove(table(id), key, undo);
+            oldLength = access.remove(table, key, undo);
             if (id == TableRef.LEASES.id() && oldLength >= 0) {
                 access.forgetLease(Values.bits(key.array(), key.offset()) ^ Long.MIN_VALUE);
             }
         } else {
-            oldLength = access.put(table(id), key, value, offset, length, undo);
+            oldLength = access.put(table, key, value, offset, length, undo);
         }
         undo.setInt(lengthAt, oldLength);
         return oldLength;

@@ -15,6 +15,7 @@ import java.util.List;
 final class RowImages {
     private static final int FIRST_CAPACITY = 256;
     private static final int MOST_KEPT_IMAGES = 32 << 10;
+    private static final ByteSource NOTHING = new ByteSource(new byte[0]);
 
     // An image is these numbers.
     private static final int SOURCE = 0;
@@ -30,6 +31,8 @@ final class RowImages {
     private final List<byte[]> sources = new ArrayList<>();
     private int[] images = new int[FIRST_CAPACITY * FIELDS];
     private byte[] parts = new byte[FIRST_CAPACITY];
+    private ByteSource unread = NOTHING;
+    private Writes writes = new Writes(NOTHING);
     private int count;
     private long mostOldBytes;
 
@@ -45,13 +48,15 @@ final class RowImages {
     /** Says which array the next images lie in, and returns its number. */
     int addSource(byte[] array) {
         sources.add(array);
+        unread = new ByteSource(array);
+        writes = new Writes(unread);
         return sources.size() - 1;
     }
 
-    /** Adds the memory rows among the writes that lie here in the last source. */
+    /** Adds the memory rows among the writes that lie here in the last source, after any that it has added. */
     void add(int offset, int length) {
-        // A cursor that is made here stays in registers. One that was passed in would be garbage for each transaction.
-        for (Writes writes = new Writes(new ByteSource(sources.getLast(), offset, length)); writes.next(); ) {
+        unread.skip(offset - unread.position());
+        while (unread.position() < offset + length && writes.next()) {
             if (writes.onDisk()) {
                 continue;
             }
@@ -139,6 +144,8 @@ final class RowImages {
             parts = new byte[FIRST_CAPACITY];
         }
         sources.clear();
+        unread = NOTHING;
+        writes = new Writes(NOTHING);
         count = 0;
         mostOldBytes = 0;
     }
