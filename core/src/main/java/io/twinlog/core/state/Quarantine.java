@@ -22,8 +22,9 @@ public record Quarantine(Map<TableRef, String> tables, Map<Storage, String> kind
     private static final int MOST_REASONS = 5;
 
     /** Throws a {@link io.twinlog.protocol.Failure} if the table is withheld. It runs for every row. */
+    @SuppressWarnings("ReferenceEquality") // Only a short cut.
     public void check(TableRef table) {
-        String reason = reasonFor(table);
+        String reason = this == NONE ? null : reasonFor(table);
         if (reason != null) {
             throw ErrorCode.UNAVAILABLE.failure(reason);
         }

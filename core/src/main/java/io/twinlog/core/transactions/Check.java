@@ -7,12 +7,26 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 
 /** A compiled {@link Condition}. */
-interface Check {
-    boolean holds(Frame frame);
+sealed interface Check {
+    record Found(int step) implements Check {}
 
-    static Check compare(Operand left, Condition.Relation relation, Operand right) {
-        return frame -> {
-            int order = order(frame, left.evaluate(frame), right.evaluate(frame));
+    record Not(Check inner) implements Check {}
+
+    /** The first check with the deciding value decides. */
+    record ShortCircuit(Check[] checks, boolean deciding) implements Check {
+        private boolean holds(Frame frame) {
+            for (Check check : checks) {
+                if (Check.holds(check, frame) == deciding) {
+                    return deciding;
+                }
+            }
+            return !deciding;
+        }
+    }
+
+    record Compare(Operand left, Condition.Relation relation, Operand right) implements Check {
+        private boolean holds(Frame frame) {
+            int order = order(frame, Operand.valueOf(left, frame), Operand.valueOf(right, frame));
             return switch (relation) {
                 case EQ -> order == 0;
                 case NE -> order != 0;
@@ -21,7 +35,17 @@ interface Check {
                 case GT -> order > 0;
                 case GE -> order >= 0;
             };
-        };
+        }
+    }
+
+    /** Tests of the class cost less than a call through the interface. */
+    static boolean holds(Check check, Frame frame) {
+        if (check instanceof Found found) {
+            return frame.hasFound(found.step);
+        } else if (check instanceof Compare compare) {
+            return compare.holds(frame);
+        }
+        return check instanceof Not not ? !holds(not.inner, frame) : ((ShortCircuit) check).holds(frame);
     }
 
     /** The order of two values in the frame's memory, which is their order as keys. */

@@ -26,8 +26,7 @@ final class ColumnValue {
 
     /** Returns the offset of a value of the column's type, or of a null where the column allows one. */
     int evaluate(Frame frame) {
-        // Most operands are arguments. Naming their class lets the JIT compiler inline the call.
-        int offset = operand instanceof Operand.Argument argument ? argument.evaluate(frame) : operand.evaluate(frame);
+        int offset = Operand.valueOf(operand, frame);
         int found = frame.tag(offset);
         if (found == tag) {
             return offset;

@@ -128,13 +128,8 @@ final class Compiler {
                 TableRef table = TableRef.of(schema.table(lock.table()));
                 yield (_, workspace, _) -> workspace.lockTable(table, lock.exclusive());
             }
-            case Step.If branch -> {
-                Check check = check(branch.condition());
-                Action[] then = actions(branch.then());
-                Action[] otherwise = actions(branch.otherwise());
-                yield (frame, workspace, result) ->
-                        Action.runAll(check.holds(frame) ? then : otherwise, frame, workspace, result);
-            }
+            case Step.If branch ->
+                new Action.Branch(check(branch.condition()), actions(branch.then()), actions(branch.otherwise()));
             case Step.Check _ -> throw bad(number, "a check cannot be in a branch");
             case Step.Abort abort -> {
                 Operand reason = operand(abort.reason());
@@ -180,7 +175,7 @@ final class Compiler {
             }
         });
         ColumnValue[] given = Arrays.stream(columns).filter(Objects::nonNull).toArray(ColumnValue[]::new);
-        NewRow newRow = setsColumns ? new NewRow(number, table, given, lease) : null;
+        NewRow newRow = setsColumns ? new NewRow(number, table, given, given.length == columns.length, lease) : null;
         if (setsColumns && !rows.onDisk() && takesHints()) {
             hintNewEntries(table, keyColumns, columns);
         }
@@ -405,32 +400,17 @@ final class Compiler {
 
     private Check check(Condition condition) {
         return switch (condition) {
-            case Condition.Found found -> {
-                int step = earlier(found.step());
-                yield frame -> frame.hasFound(step);
-            }
+            case Condition.Found found -> new Check.Found(earlier(found.step()));
             case Condition.Compare compare ->
-                Check.compare(operand(compare.left()), compare.relation(), operand(compare.right()));
-            case Condition.Not not -> {
-                Check inner = check(not.condition());
-                yield frame -> !inner.holds(frame);
-            }
-            case Condition.All all -> shortCircuit(all.conditions(), false);
-            case Condition.Any any -> shortCircuit(any.conditions(), true);
+                new Check.Compare(operand(compare.left()), compare.relation(), operand(compare.right()));
+            case Condition.Not not -> new Check.Not(check(not.condition()));
+            case Condition.All all -> new Check.ShortCircuit(checks(all.conditions()), false);
+            case Condition.Any any -> new Check.ShortCircuit(checks(any.conditions()), true);
         };
     }
 
-    /** The first condition with the deciding value decides. */
-    private Check shortCircuit(List<Condition> conditions, boolean deciding) {
-        Check[] checks = conditions.stream().map(this::check).toArray(Check[]::new);
-        return frame -> {
-            for (Check check : checks) {
-                if (check.holds(frame) == deciding) {
-                    return deciding;
-                }
-            }
-            return !deciding;
-        };
+    private Check[] checks(List<Condition> conditions) {
+        return conditions.stream().map(this::check).toArray(Check[]::new);
     }
 
     private int earlier(int step) {

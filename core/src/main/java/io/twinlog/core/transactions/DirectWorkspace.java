@@ -45,6 +45,8 @@ public final class DirectWorkspace extends WritingWorkspace {
     private final Long2ObjectHashMap<String> openLeases = new Long2ObjectHashMap<>();
 
     private long checkedAtLeaseWrites = -1;
+    private long lastLease;
+    private @Nullable String lastOwner;
 
     /** For the loop, which runs nothing of a caller's. */
     public DirectWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows, LockTable locks) {
@@ -171,12 +173,18 @@ public final class DirectWorkspace extends WritingWorkspace {
         if (tables.leaseWrites() != checkedAtLeaseWrites || openLeases.size() >= REMEMBERED_LEASES) {
             checkedAtLeaseWrites = tables.leaseWrites();
             openLeases.clear();
+            lastOwner = null;
+        }
+        if (lastOwner != null && number == lastLease && epoch == state.epoch()) {
+            return lastOwner;
         }
         String owner = epoch == state.epoch() ? openLeases.get(number) : null;
         if (owner == null) {
             owner = super.ownerOfOpenLease(epoch, number);
             openLeases.put(number, owner);
         }
+        lastLease = number;
+        lastOwner = owner;
         return owner;
     }
 

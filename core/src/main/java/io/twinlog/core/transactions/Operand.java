@@ -16,6 +16,14 @@ sealed interface Operand {
     /** Returns the offset of the value in the frame's memory. */
     int evaluate(Frame frame);
 
+    /** Names the usual classes, so that the JIT compiler can inline their {@link #evaluate}. */
+    static int valueOf(Operand operand, Frame frame) {
+        if (operand instanceof Argument argument) {
+            return argument.evaluate(frame);
+        }
+        return operand instanceof ColumnOf column ? column.evaluate(frame) : operand.evaluate(frame);
+    }
+
     /** Whether the value is known before any row is read. */
     default boolean isKnownEarly() {
         return this instanceof Literal || this instanceof Argument;
