@@ -45,7 +45,7 @@ A disk record outlives a reset, and the history does not.
 | Let the nodes write the version into the record when they publish the commit and when they settle it | Chosen (`state.RequestVersions`) |
 
 A reset moves an unsettled commit to the end of its epoch. So an answer still waits for the note, which is made in the commit's own epoch and therefore follows its settling.
-If the epoch has changed by then, the answer is read from the record.
+If the epoch has changed by then, the answer is read from the record. Since 0.6.0 [the lock manager does that waiting](bugs/a-keyed-disk-write-ends-unknown.md).
 
 ## A million rows at once
 

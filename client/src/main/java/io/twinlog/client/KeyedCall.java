@@ -8,6 +8,7 @@ import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.Wire;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -96,7 +97,12 @@ public final class KeyedCall {
 
         CompletableFuture<Result> start() {
             return record.runKeeping(asking.onItsTerms(), program, arguments, table)
-                    .thenCompose(result -> noteVersion(asking, record, table, result))
+                    .thenCompose(result -> noteVersion(
+                            asking,
+                            record,
+                            table,
+                            result,
+                            calls.client().catalog.protocolVersion() >= Wire.RELEASE_0_6_VERSION))
                     .exceptionallyCompose(thrown -> maySpill(thrown) ? spill(thrown) : explain(thrown));
         }
 
@@ -175,13 +181,16 @@ public final class KeyedCall {
     /**
      * A transaction cannot know its own version, so that is noted afterwards. On disk the nodes have written it already, but a reset
      * changes it until the commit is settled. A note in the same epoch comes after that, so the answer waits for the note.
+     *
+     * @param isSettled from feature level 5, the lock manager's own answer has waited for that
      */
-    private CompletableFuture<Result> noteVersion(Asking asking, RequestRecord filed, String table, Result result) {
-        boolean inMemory = table.equals(RequestRecord.IN_MEMORY);
-        Twinlog db = (inMemory ? asking.patiently() : asking.onItsTerms().regardless()).inEpoch(result.epoch());
+    private CompletableFuture<Result> noteVersion(
+            Asking asking, RequestRecord filed, String table, Result result, boolean isSettled) {
+        boolean isFinal = isSettled || table.equals(RequestRecord.IN_MEMORY);
+        Twinlog db = (isFinal ? asking.patiently() : asking.onItsTerms().regardless()).inEpoch(result.epoch());
         CompletableFuture<Result> note =
                 filed.note(db, table, with("answer", result.version().toString()));
-        if (inMemory) {
+        if (isFinal) {
             noted = note.handle((written, error) -> error == null);
             return CompletableFuture.completedFuture(result);
         }
@@ -202,11 +211,11 @@ public final class KeyedCall {
         if (!row.isNull("answer") || RequestRecord.isSpilled(row)) {
             return CompletableFuture.completedFuture(record.keptResult(row, null));
         } else if (table.equals(RequestRecord.ON_DISK)) {
-            return noteVersion(asking, record.at(row), table, record.keptResult(row, null));
+            return noteVersion(asking, record.at(row), table, record.keptResult(row, null), false);
         }
         return versionOf(asking, row)
                 .thenCompose(version -> version.isPresent()
-                        ? noteVersion(asking, record.at(row), table, record.keptResult(row, version.get()))
+                        ? noteVersion(asking, record.at(row), table, record.keptResult(row, version.get()), false)
                         : awaitNote(asking));
     }
 

@@ -70,7 +70,8 @@ final class Resends implements ResentCall.Judge {
                     ? onDisk.position()
                     : Objects.requireNonNull(
                             context.memory().outcomes().publishedPositions().get(onDisk.diskIndex()));
-            replay(caller, call, new Reply.Done(id.sequence(), onDisk.epoch(), position, onDisk.result()));
+            Reply.Done done = new Reply.Done(id.sequence(), onDisk.epoch(), position, onDisk.result());
+            diskCommits.whenVersionIsFinal(onDisk.diskIndex(), () -> replay(caller, call, done));
         } else {
             if (!firstSent.session().equals(new Version(epoch, session.openedAt())) && call.mayWrite()) {
                 checkLostSession(firstSent, call);

@@ -20,8 +20,23 @@ public final class RequestVersions {
     private int tableId = -1;
 
     /** Returns the commit itself if it has no such record. */
-    @SuppressWarnings("ReferenceEquality")
     public DiskCommand.Commit stamp(DiskCommand.Commit commit, Schema schema, Version version) {
+        int at = placeForVersion(commit, schema);
+        if (at < 0) {
+            return commit;
+        }
+        byte[] stamped = commit.writes().clone();
+        System.arraycopy(version.toBytes(), 0, stamped, at, Version.BYTES);
+        return new DiskCommand.Commit(
+                commit.registration(), commit.call(), commit.result(), commit.schemaChange(), stamped);
+    }
+
+    public boolean isKeyed(DiskCommand.Commit commit, Schema schema) {
+        return placeForVersion(commit, schema) >= 0;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private int placeForVersion(DiskCommand.Commit commit, Schema schema) {
         if (schema != knownSchema) {
             knownSchema = schema;
             tableId = schema.find(KeyedRequests.ON_DISK.name()).map(Table::id).orElse(-1);
@@ -29,13 +44,10 @@ public final class RequestVersions {
         for (Writes write = new Writes(new ByteSource(commit.writes())); tableId >= 0 && write.next(); ) {
             int at = write.tableId() == tableId ? placeForVersion(write) : -1;
             if (at >= 0) {
-                byte[] stamped = commit.writes().clone();
-                System.arraycopy(version.toBytes(), 0, stamped, at, Version.BYTES);
-                return new DiskCommand.Commit(
-                        commit.registration(), commit.call(), commit.result(), commit.schemaChange(), stamped);
+                return at;
             }
         }
-        return commit;
+        return -1;
     }
 
     /** Only the request's own transaction writes a record that has results and no answer. */

@@ -419,7 +419,7 @@ class KeyedCallTest extends EngineScenario {
         CompletableFuture<Result> call = claim(db.withTimeout(Duration.ofSeconds(1)), DISK, 2);
         cluster.runFor(1500 * MILLISECOND);
         assertThat(call).isDone();
-        assertFails(call, ErrorCode.UNKNOWN_OUTCOME, "has committed");
+        assertFails(call, ErrorCode.UNKNOWN_OUTCOME, "did not answer in time");
     }
 
     @ParameterizedTest
@@ -451,5 +451,43 @@ class KeyedCallTest extends EngineScenario {
 
         assertThat(calls).allSatisfy(call -> assertThat(await(call)).isEqualTo("done"));
         assertThat(runs).hasValue(1);
+    }
+
+    @Test
+    void aDiskWriteIsAnsweredThoughASecondTransactionCouldNotRunInTime() {
+        await(claim(db, DISK, 1));
+        cluster.runFor(SECOND);
+        hangFlushes(SECOND / 10);
+        var answer = claim(db.withTimeout(Duration.ofMillis(400)), DISK, 2);
+        cluster.runFor(SECOND / 50);
+        OpenTransaction inTheWay = begin(cluster.connect());
+        inTheWay.tx().lockTable(KeyedRequests.ON_DISK.name(), true);
+        var _ = inTheWay.tx().getForUpdateAsync(MEMORY, id("any"));
+
+        Result first = await(answer);
+
+        reset();
+        assertSame(await(claim(db, DISK, 2)), first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aResetStraightAfterTheAnswerToADiskWriteLeavesItsVersion(boolean throughAFailover) {
+        await(claim(db, DISK, 1));
+        cluster.runFor(SECOND);
+        var answer = claim(db, DISK, 2);
+        if (throughAFailover) {
+            long before = manager().node().cluster().status().disk().commitIndex();
+            SimulatedNode first = manager();
+            cluster.await(
+                    "the commit", () -> first.node().cluster().status().disk().commitIndex() > before);
+            first.kill();
+        }
+        Result first = await(answer);
+        cluster.nodes().stream().filter(SimulatedNode::running).forEach(SimulatedNode::kill);
+        cluster.nodes().forEach(SimulatedNode::start);
+        cluster.awaitReady(cluster.nodes());
+
+        assertSame(await(claim(db, DISK, 2)), first);
     }
 }
