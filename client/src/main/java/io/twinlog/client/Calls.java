@@ -201,6 +201,7 @@ record Calls(
             if (bytes() > Limits.REQUEST_BYTES) {
                 refuse(ErrorCode.TOO_LARGE, bytes() + " bytes in a request; the limit is " + Limits.REQUEST_BYTES);
             } else if (!fits && !isRenewal()) {
+                driver().executeSoon(core()::onOverflow);
                 refuse(
                         ErrorCode.OVERLOADED,
                         "this client's unanswered calls hold " + Backlog.MOST_BYTES + " bytes, the limit");

@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import io.twinlog.protocol.Reply;
 import static io.twinlog.client.ScriptedCluster.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A client with a timeout of 300 ms, and a lock manager that runs ten calls a millisecond in the order of arrival. */
+/** A client with a timeout of 300 ms, and a lock manager that runs ten calls a millisecond in the order of arrival, and grants credit for 60 ms. */
 class WindowTest extends ScriptedTest {
     private static final int CAPACITY = 10;
 
@@ -28,10 +29,15 @@ class WindowTest extends ScriptedTest {
     private int unknown;
     private int refusedByNode;
     private int functionsRun;
+    private long credit = 60 * CAPACITY;
 
     @BeforeEach
     void connect() {
         db = cluster.connect().withTimeout(Duration.ofMillis(300));
+    }
+
+    private void grant(long calls) {
+        cluster.links.forEach(link -> link.reply(new Reply.Credit(calls)));
     }
 
     private void call(int attempts) {
@@ -52,6 +58,7 @@ class WindowTest extends ScriptedTest {
                 call(3);
             }
             serve();
+            grant(credit);
             cluster.pass(1);
         }
         return (answered - before) / (double) millis;
@@ -60,6 +67,7 @@ class WindowTest extends ScriptedTest {
     private void serve() {
         for (int budget = CAPACITY * REFUSALS_PER_RUN; budget > 0 && !cluster.calls.isEmpty(); ) {
             Received call = cluster.calls.remove();
+            credit++;
             if (cluster.nanoTime() >= call.runBy()) {
                 call.fail(ErrorCode.TIMED_OUT);
                 refusedByNode++;
@@ -106,23 +114,16 @@ class WindowTest extends ScriptedTest {
     }
 
     @Test
-    void callsThatAreStuckDoNotHoldUpOthers() {
-        offer(5 * CAPACITY, 1500);
-        offer(0, 900);
-        Twinlog patient = db.withTimeout(Duration.ofSeconds(10));
-        Stream.generate(() -> write(patient)).limit(5000).forEach(stuck -> {});
-        cluster.pass(300);
-        assertThat(cluster.calls).hasSize(5000);
-        cluster.calls.clear();
-
-        for (int round = 0; round < 3; round++) {
-            CompletableFuture<Result> free = write(db);
-            cluster.pass(1);
-            List.copyOf(cluster.calls).forEach(call -> call.done(1));
-            cluster.calls.clear();
-            cluster.pass(1);
-            assertThat(free).isCompleted();
-        }
+    void theLatestCreditCountsEvenIfItIsLower() {
+        grant(100);
+        grant(7);
+        cluster.pass(1);
+        Stream.generate(() -> write(db)).limit(20).forEach(result -> {});
+        cluster.pass(100);
+        assertThat(cluster.calls).hasSize(7);
+        grant(12);
+        cluster.pass(1);
+        assertThat(cluster.calls).hasSize(12);
     }
 
     @Test

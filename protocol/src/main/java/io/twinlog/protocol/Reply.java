@@ -66,6 +66,12 @@ public sealed interface Reply {
     record ClientCount(int clients) implements Reply {}
 
     /**
+     * From version 5: how many calls this connection may have carried in all, apart from local ones and renewals. The latest
+     * counts, and may be lower than the one before.
+     */
+    record Credit(long calls) implements Reply {}
+
+    /**
      * Whole transactions, in commit order.
      *
      * @param through no change up to this version is still to come: resume after it

@@ -104,11 +104,11 @@ public abstract class Call extends Flight {
 
     /** Loads what its answer will need. See {@link io.twinlog.client.port.Warmable}. */
     protected int warmForAnswer() {
-        return bytes + (int) (deadline + ordinal + sentAt + ranBefore) + (firstSent == null ? 0 : 1);
+        return bytes + (int) (deadline + sentAt) + (firstSent == null ? 0 : 1);
     }
 
     protected final int warmForSending() {
-        int sum = bytes + (int) (deadline + sequence + ranBefore) + (firstSent == null ? 0 : 1);
+        int sum = bytes + (int) (deadline + sequence) + (firstSent == null ? 0 : 1);
         byte[] arguments = argumentsOf(command);
         for (int at = 0; at < Math.min(arguments.length, WARMED_BYTES); at += CACHE_LINE_BYTES) {
             sum += arguments[at];

@@ -119,6 +119,11 @@ public final class ClientCore {
         }
     }
 
+    /** A call was refused because the client holds too many. */
+    public void onOverflow() {
+        session.onOverflow();
+    }
+
     public void watch(Subscription watch) {
         watches.add(watch);
         if (closed) {

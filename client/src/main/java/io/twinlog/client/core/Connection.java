@@ -71,6 +71,11 @@ final class Connection implements Link.Listener {
     private long lastHeard;
     private long lastPinged;
     private long lastCalled;
+
+    /** The calls for the lock manager that were sent here, and how many the node allows. One of 0.5.0 sets no limit. */
+    private long creditUsed;
+
+    private long credit = Long.MAX_VALUE;
     private boolean pingUnanswered = true;
     private long leastRoundTrip = Timing.NEVER;
 
@@ -118,6 +123,7 @@ final class Connection implements Link.Listener {
     void call(long sequence, long runBy, long epoch, Request.@Nullable FirstSent firstSent, Command command) {
         if (welcomed) {
             lastCalled = timing.recent();
+            creditUsed += command instanceof Command.Local || command instanceof Command.RenewLease ? 0 : 1;
             link.send(new Request.Call(sequence, stampAndTimeoutMs(runBy), epoch, firstSent, command));
         } else {
             held.add(() -> {
@@ -154,6 +160,10 @@ final class Connection implements Link.Listener {
     /** The last reading of the node's clock may have been delayed, which makes calls seem older than they are. */
     void doubtClock() {
         wantsClock = true;
+    }
+
+    boolean hasCredit() {
+        return creditUsed < credit;
     }
 
     boolean hasRoom() {
@@ -248,6 +258,9 @@ final class Connection implements Link.Listener {
         }
         if (reply instanceof Reply.Clock reading) {
             clock.onReading(reading.nodeMicros(), timing.now());
+        } else if (reply instanceof Reply.Credit granted) {
+            credit = granted.calls();
+            listener.onRoom(this);
         } else if (reply instanceof Reply.ClientCount count) {
             clientCount = count.clients();
         } else if (reply instanceof Reply.Unprepared refused) {

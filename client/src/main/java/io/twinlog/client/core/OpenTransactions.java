@@ -41,7 +41,7 @@ public final class OpenTransactions {
             new Reply.Failed(0, 0, ErrorCode.TIMED_OUT, "the transaction's function did not finish in time");
 
     /** One transaction, through all its attempts. */
-    public abstract static class Ticket extends Flight {
+    public abstract static class Ticket extends Window.Slot {
         private long tripNanos;
 
         protected Ticket(Call.Terms terms) {

@@ -12,9 +12,9 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The calls for the lock manager: their order, their window, and running each at most once across failovers. */
+/** The calls for the lock manager: their order, their credit, and running each at most once across failovers. */
 final class Session {
-    private static final int PARTS_OF_TIMEOUT = 4;
+    static final int MOST_CALLS = 16_384;
     private static final int WINDOW_BYTES = 16 << 20;
     private static final int CONFIRM_EVERY = 256;
     /** Half of what a lock manager keeps for a client however short of room it is. */
@@ -33,7 +33,7 @@ final class Session {
     private final BiConsumer<Call, Reply.Failed> onRefused;
     private final UnsentCalls unsent = new UnsentCalls();
     private final SentCalls inFlight = new SentCalls();
-    private final Window window = new Window(Window.MOST_CALLS, PARTS_OF_TIMEOUT);
+    private final LoadShedder shedder = new LoadShedder();
 
     private long bytesInFlight;
 
@@ -70,7 +70,13 @@ final class Session {
     }
 
     void submit(Call call) {
-        call.joinedAt = call.place == 0 ? timing.recent() : call.joinedAt;
+        if (unsent.size() == 0) {
+            shedder.onQueueEmpty();
+        }
+        if (call.place == 0) {
+            call.joinedAt = timing.recent();
+            shedder.onJoined(call);
+        }
         unsent.add(call);
         sendWhatFits();
     }
@@ -78,6 +84,14 @@ final class Session {
     /** The node had no room for this call. */
     void slowDown(Call refused) {
         unsent.ration(refused);
+    }
+
+    /** The client holds as many calls as it may. */
+    void onOverflow() {
+        Call first = unsent.first();
+        if (first != null && locator.manager() != null) {
+            shedder.onOverflow(first);
+        }
     }
 
     void sendWhatFits() {
@@ -90,7 +104,7 @@ final class Session {
             } else if (isTooLate(call, now)) {
                 unsent.removeFirst();
                 call.drop();
-            } else if (!fits(call, manager, now)) {
+            } else if (!fits(call, manager)) {
                 return;
             } else if (call.wanted.getAsBoolean()) {
                 unsent.removeFirst();
@@ -107,18 +121,18 @@ final class Session {
         if (call.holdsLocks()) {
             return now >= call.deadline;
         }
-        return now >= call.runBy() || (!call.isRenewal() && window.isHopeless(call, now));
+        return call.isRenewal() ? now >= call.runBy() : shedder.sheds(call, unsent.size(), now);
     }
 
-    private boolean fits(Call call, Connection manager, long now) {
+    private boolean fits(Call call, Connection manager) {
         int calls = inFlight.size();
         if (call.isRenewal()) {
-            return calls < 2 * Window.MOST_CALLS;
+            return calls < 2 * MOST_CALLS;
         }
-        return calls < Window.MOST_CALLS
+        return calls < MOST_CALLS
                 && bytesInFlight - Math.min(bytesSentAgain, 2L * WINDOW_BYTES) < WINDOW_BYTES
                 && manager.hasRoom()
-                && (window.hasRoom(calls) || window.isStuck(now) || call.holdsLocks());
+                && (manager.hasCredit() || call.holdsLocks());
     }
 
     private void send(Call call, Connection manager, long now) {
@@ -128,10 +142,7 @@ final class Session {
         call.firstSent = known;
         call.isOnlyAskedAbout = false;
         call.sentUnder = catalog.newest();
-        // A renewal overtakes the queue, so it has no place in the window.
-        if (!call.isRenewal()) {
-            window.onSent(call, inFlight.size(), now);
-        }
+        shedder.onSent(now);
         unsent.onSent(call);
         inFlight.add(call);
         bytesInFlight += call.bytes;
@@ -139,9 +150,8 @@ final class Session {
 
     /** Asks again about each call that may have taken effect. The others simply start over. */
     void onAttached(Connection manager, Reply.Attached attached) {
-        if (known != null) {
-            window.restart(timing.recent());
-        }
+        shedder.onInterruption(lastSequence);
+        shedder.onAttached(timing.recent());
         known = new Request.FirstSent(attached.session(), attached.diskPosition());
         takeInFlight(call -> !call.hasEffect && !call.wanted.getAsBoolean())
                 .forEach(call -> call.abandon(true, UNWANTED));
@@ -168,7 +178,7 @@ final class Session {
     void tick(long now) {
         Connection manager = locator.manager();
         if (manager != null && manager.suspect(now)) {
-            window.onInterruption();
+            shedder.onInterruption(lastSequence);
         }
         unsent.tick();
         sendWhatFits();
@@ -221,7 +231,7 @@ final class Session {
                 || (failed.code() == ErrorCode.CONFLICT && call != null && call.command instanceof Command.Run)) {
             noteRan(call);
         } else if (call != null) {
-            window.onLost(call, timing.recent());
+            shedder.onEnded(call, false, timing.recent());
         }
         if (call != null) {
             call.firstSent = null;
@@ -237,9 +247,8 @@ final class Session {
     }
 
     private void noteRan(@Nullable Call call) {
-        long now = timing.recent();
-        window.onRan(call, now);
         if (call != null) {
+            shedder.onEnded(call, true, timing.recent());
             unsent.onRan(call);
         }
     }
@@ -296,7 +305,7 @@ final class Session {
     /** Gives up on the calls that match. */
     void abandon(Predicate<Call> which, String why) {
         for (Call call : takeInFlight(which)) {
-            window.onLost(call, timing.recent());
+            shedder.onEnded(call, false, timing.recent());
             call.abandon(true, why);
         }
         unsent.take(which).forEach(call -> call.abandon(false, why));

@@ -43,9 +43,15 @@ final class UnsentCalls {
     private final Queue<Call> fresh = new ArrayDeque<>();
     private final Map<String, Ration> rations = new LinkedHashMap<>();
     private long lastPlace;
+    private int size;
+
+    int size() {
+        return size;
+    }
 
     /** A backlog of the application's own calls must not cost it its lease, nor keep a transaction's locks held. */
     void add(Call call) {
+        size++;
         boolean isNew = call.place == 0;
         if (isNew) {
             call.place = ++lastPlace + (call.isRenewal() ? Long.MIN_VALUE : call.holdsLocks() ? Long.MIN_VALUE / 2 : 0);
@@ -106,6 +112,7 @@ final class UnsentCalls {
     }
 
     void removeFirst() {
+        size--;
         front().remove();
     }
 
@@ -129,6 +136,7 @@ final class UnsentCalls {
             taken.addAll(Session.take(ration.refused, which));
             taken.addAll(Session.take(ration.fresh, which));
         }
+        size -= taken.size();
         return taken;
     }
 }

@@ -3,16 +3,12 @@ package io.twinlog.client.core;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How many calls may queue at the lock manager. A call that waits there until its time is nearly up is shed at some cost,
- * or commits and is answered too late, while one that waits in the client can be dropped for nothing. So the window is
- * what the lock manager has lately run for this client in a fixed part of a call's timeout. From there it creeps up
- * until answers take three fifths longer, and is cut back. Small windows creep faster, so clients get equal shares.
+ * How many interactive transactions may be making round trips. Their reads go to any node, so the lock manager's credit does not
+ * bound them. The window is what has lately ended in a fixed part of the timeout. From there it creeps up until they take three fifths longer, and is cut back.
  *
- * <p>The lock manager takes a client's calls in order. One that a later call has overtaken therefore waits for a lock or a
- * disk and not for its turn, so it neither fills the window nor says anything about its size.
+ * <p>One that a later one has overtaken waits for a lock or a disk, so it neither fills the window nor says anything about its size.
  */
 final class Window {
-    static final int MOST_CALLS = 16_384;
     private static final int LEAST_CALLS = 4;
 
     // How long it waits for an answer: twice what the last one took, within these bounds.
@@ -22,8 +18,16 @@ final class Window {
     /** A longer queue would only fill the node's memory, whatever the timeout. */
     private static final long LONGEST_TARGET = 250 * Timing.MS;
 
-    /** A client keeps this many calls in flight until a new lock manager has shown how fast it is. */
-    private static final int FIRST_CALLS = 32;
+    /** A transaction, with what the window noted when it began. */
+    static class Slot extends Flight {
+        long ordinal;
+        long ranBefore;
+        boolean sentAlone;
+
+        Slot(Call.Terms terms) {
+            super(terms);
+        }
+    }
 
     private final int partsOfTimeout;
     private int size;
@@ -69,21 +73,11 @@ final class Window {
         stuckAt = now + LEAST_PATIENCE;
     }
 
-    /** Another lock manager has attached the client, and may be cold. */
-    void restart(long now) {
-        onInterruption();
-        size = FIRST_CALLS;
-        waryUntil = Long.MIN_VALUE;
-        stuckAt = now + MOST_PATIENCE;
+    boolean isHopeless(Slot call, long now) {
+        return call.isHopeless(lastFlight, now);
     }
 
-    /** Whether the call would probably be answered too late. One that has hardly waited is always worth trying. */
-    boolean isHopeless(Flight call, long now) {
-        long needed = Math.max(lastFlight + lastFlight / 4, Math.min(2 * lastFlight, call.timeout / 2));
-        return call.deadline - now < needed && now - call.joinedAt > call.timeout / 8;
-    }
-
-    void onSent(Flight call, int inFlight, long now) {
+    void onSent(Slot call, int inFlight, long now) {
         stuckAt = inFlight == 0 ? Math.max(now + LEAST_PATIENCE, stuckAt) : stuckAt;
         call.ordinal = ++sent;
         call.sentAt = now;
@@ -92,7 +86,7 @@ final class Window {
     }
 
     /** @param call null if it had been given up */
-    void onRan(@Nullable Flight call, long now) {
+    void onRan(@Nullable Slot call, long now) {
         ran++;
         long flight = call == null ? lastFlight : Math.max(1, now - call.sentAt);
         stuckAt = now + Math.max(LEAST_PATIENCE, Math.min(2 * flight, MOST_PATIENCE));
@@ -105,7 +99,7 @@ final class Window {
     }
 
     /** The call was refused, or its time ran out. */
-    void onLost(Flight call, long now) {
+    void onLost(Slot call, long now) {
         long flight = now - call.sentAt;
         if (call.ordinal > taken && isSlow(call, flight)) {
             resize(call, flight, now);
@@ -122,23 +116,23 @@ final class Window {
         lastFlight = 0;
     }
 
-    private long target(Flight call) {
+    private long target(Slot call) {
         return Math.max(
                 Math.min(call.timeout / partsOfTimeout, LONGEST_TARGET),
                 leastFlight == Timing.NEVER ? 0 : 2 * leastFlight);
     }
 
-    private boolean isSlow(Flight call, long flight) {
+    private boolean isSlow(Slot call, long flight) {
         return 5 * flight > 8 * target(call);
     }
 
-    private void resize(Flight call, long flight, long now) {
+    private void resize(Slot call, long flight, long now) {
         lastFlight = flight;
         double ranMeanwhile = (double) (ran - call.ranBefore);
         if (isSlow(call, flight)) {
             size = sizeFor(ranMeanwhile * target(call) / flight);
             waryUntil = now + partsOfTimeout * target(call);
-        } else if (size < MOST_CALLS) {
+        } else if (size < Session.MOST_CALLS) {
             // Any other answer cannot shrink it, since the client may have had little to send.
             double growth = Math.max(1, Math.min(mostGrowth(call, now), target(call) / (double) flight));
             size = Math.max(size, sizeFor(ranMeanwhile * growth));
@@ -149,14 +143,14 @@ final class Window {
      * Clients take turns, so one quick flight may be luck. A call with a short timeout would not outlive the queue that
      * came of trusting it.
      */
-    private double mostGrowth(Flight call, long now) {
+    private double mostGrowth(Slot call, long now) {
         if (target(call) >= LONGEST_TARGET) {
-            return MOST_CALLS;
+            return Session.MOST_CALLS;
         }
         return now < waryUntil ? 1.25 : 2;
     }
 
     private static int sizeFor(double calls) {
-        return (int) Math.max(LEAST_CALLS, Math.min(MOST_CALLS, calls + Math.sqrt(calls)));
+        return (int) Math.max(LEAST_CALLS, Math.min(Session.MOST_CALLS, calls + Math.sqrt(calls)));
     }
 }

@@ -32,9 +32,9 @@ class WindowGrowthTest {
 
     /** Fills the window, answers all after this time, and returns how many that were. */
     private int round(int millis) {
-        List<Flight> calls = new ArrayList<>();
+        List<Window.Slot> calls = new ArrayList<>();
         while (window.hasRoom(calls.size())) {
-            Flight call = new Flight(new Call.Terms(now + 300 * MS, 300 * MS, 0, null, Call.Terms.ALWAYS));
+            Window.Slot call = new Window.Slot(new Call.Terms(now + 300 * MS, 300 * MS, 0, null, Call.Terms.ALWAYS));
             window.onSent(call, calls.size(), now);
             calls.add(call);
         }

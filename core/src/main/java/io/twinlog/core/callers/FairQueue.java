@@ -19,6 +19,12 @@ public final class FairQueue<T> {
     private final Level<Credential> credentials = new Level<>();
     private final Map<String, Credential> byName = new HashMap<>();
 
+    private long workDone;
+
+    public long workDone() {
+        return workDone;
+    }
+
     public Share newShare(T caller) {
         return new Share(caller);
     }
@@ -117,9 +123,10 @@ public final class FairQueue<T> {
             credentials.join(credential);
         }
 
-        public void charge(long workDone) {
-            work += workDone;
-            credential.work += workDone;
+        public void charge(long done) {
+            work += done;
+            credential.work += done;
+            workDone += done;
         }
 
         public void close() {

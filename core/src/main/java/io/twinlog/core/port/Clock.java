@@ -17,7 +17,7 @@ public interface Clock {
 
     /**
      * For the loop alone: the time for which it has worked or garbage was collected, or else for which the node's other
-     * threads have filled its processors, whichever was longer. In a simulation, work takes none.
+     * threads have filled its processors, whichever was longer.
      */
     default long workNanos() {
         return 0;

@@ -1,5 +1,6 @@
 package io.twinlog.core.worker;
 
+import io.twinlog.core.callers.Credit;
 import io.twinlog.core.callers.Binding;
 import io.twinlog.core.callers.FairQueue;
 import io.twinlog.core.callers.HeapMeter;
@@ -50,6 +51,7 @@ final class Intake {
     private final Workplace place;
     private final FairQueue<Intake>.Share share;
 
+    private final Credit credit;
     private final SessionPrograms programs;
 
     /** Calls that were taken and must be taken again, before any new one. */
@@ -67,8 +69,8 @@ final class Intake {
     /** The next calls' timeouts count from this moment or a later one, if the client has named it. */
     private long sentAtNanos = Long.MAX_VALUE;
 
-    /** When the last call that was read had arrived. */
-    private long arrivedNanos;
+    /** When the first call that was read in this turn had arrived. */
+    private long arrivedNanos = Long.MAX_VALUE;
 
     private boolean stalled;
 
@@ -83,6 +85,7 @@ final class Intake {
         this.place = worker.place;
         this.share = worker.queue.newShare(this);
 
+        this.credit = new Credit(place.clock.nowNanos());
         this.programs =
                 new SessionPrograms(place.programs, place.budget.programs().newAccount());
     }
@@ -96,6 +99,13 @@ final class Intake {
         binding = newBinding;
         boundRecord = record;
         lastSequence = 0;
+        grantCredit();
+    }
+
+    private void grantCredit() {
+        if (session.takesCredit()) {
+            session.outbox.send(new Reply.Credit(credit.grant()));
+        }
     }
 
     /** A confirmation may name calls that their client has given up on, and that are still in the inbox. */
@@ -190,11 +200,6 @@ final class Intake {
                     putBack(call);
                     break;
                 } else if (admit(call, first)) {
-                    if (isNew
-                            && nowNanos - arrivedNanos > BACKLOG_NANOS
-                            && place.view() instanceof View.Leading leading) {
-                        leading.tail().noteBacklog();
-                    }
                     return call;
                 }
             }
@@ -236,11 +241,14 @@ final class Intake {
     /** Returns null for a call that gets no answer here. */
     private @Nullable Call read(ByteSource in) {
         Inbox.Frame frame = session.inbox.first();
-        arrivedNanos = frame.arrivedNanos;
         Call call = worker.newCall(session);
         call.read(session, frame, in, Math.min(sentAtNanos, frame.arrivedNanos));
         EncodedCall encoded = call.encoded;
         if (!encoded.isLocal()) {
+            if (!encoded.isRenewal()) {
+                credit.onTaken(encoded.timeoutMs());
+                arrivedNanos = Math.min(arrivedNanos, frame.arrivedNanos);
+            }
             long sequence = encoded.sequence();
             if (binding == null || encoded.isRenewal() || sequence <= lastSequence || isConfirmed(sequence)) {
                 worker.recycle(call);
@@ -473,7 +481,17 @@ final class Intake {
     }
 
     /** Runs after the calls of the session's turn have run. */
-    void endTurn() {
+    void endTurn(long nowNanos) {
+        if (arrivedNanos != Long.MAX_VALUE) {
+            long waitNanos = nowNanos - arrivedNanos;
+            arrivedNanos = Long.MAX_VALUE;
+            if (credit.endTurn(waitNanos, nowNanos)) {
+                grantCredit();
+            }
+            if (waitNanos > BACKLOG_NANOS && place.view() instanceof View.Leading leading) {
+                leading.tail().noteBacklog();
+            }
+        }
         if (!stalled && (!awaited.isEmpty() || !returned.isEmpty() || session.inbox.unread() != null)) {
             share.join();
         }

@@ -328,6 +328,10 @@ public final class Session {
         return Objects.requireNonNull(link);
     }
 
+    boolean takesCredit() {
+        return version >= Wire.RELEASE_0_6_VERSION;
+    }
+
     boolean isClosed() {
         return closed;
     }

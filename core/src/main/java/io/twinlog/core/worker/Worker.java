@@ -120,6 +120,11 @@ public final class Worker {
         return !runner.isIdle();
     }
 
+    /** All the work that it has done for callers, counted in rows read. */
+    public long workDone() {
+        return queue.workDone();
+    }
+
     /** From any thread: how many of its calls and transactions wait, for whatever it may be. */
     public int waitingCount() {
         return parkedCount;
@@ -145,7 +150,9 @@ public final class Worker {
             sleep = runner.step();
         }
         if (runner.isIdle()) {
-            inTurn.forEach(Intake::endTurn);
+            for (Intake intake : inTurn) {
+intake.endTurn(now);
+}
             inTurn.clear();
             sleep = queue.isEmpty() ? Long.MAX_VALUE : 0;
         }

@@ -35,6 +35,7 @@ public final class ReplyCodec {
     private static final int ANSWER_TABLES = 16;
     private static final int SHARED_CHANGES = 17;
     private static final int WATCH_PROGRESS = 18;
+    private static final int CREDIT = 19;
     private static final int CLIENT_COUNT = 20;
     private static final int WELCOME_WITH_ADDRESS = 24;
     private static final ErrorCode[] CODES = ErrorCode.values();
@@ -60,6 +61,8 @@ public final class ReplyCodec {
             out.writeByte(PONG).writeVarLong(pong.epoch()).writeVarLong(pong.diskPosition());
         } else if (reply instanceof Reply.Clock clock) {
             out.writeByte(CLOCK).writeVarLong(clock.nodeMicros());
+        } else if (reply instanceof Reply.Credit credit) {
+            out.writeByte(CREDIT).writeVarLong(credit.calls());
         } else if (reply instanceof Reply.ClientCount count) {
             out.writeByte(CLIENT_COUNT).writeVarLong(count.clients());
         } else if (reply instanceof Reply.Welcome welcome) {
@@ -114,6 +117,7 @@ public final class ReplyCodec {
             case WATCH_PROGRESS -> new Reply.WatchProgress(Version.read(in), in.readList(ByteSource::readVarLong));
             case PONG -> new Reply.Pong(in.readVarLong(), in.readVarLong());
             case CLOCK -> new Reply.Clock(in.readVarLong());
+            case CREDIT -> new Reply.Credit(in.readVarLong());
             case CLIENT_COUNT -> new Reply.ClientCount(in.readVarInt());
             case WELCOME, WELCOME_WITH_ADDRESS ->
                 new Reply.Welcome(

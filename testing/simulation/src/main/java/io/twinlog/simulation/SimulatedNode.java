@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine with two disks, on which the real node starts, dies and starts again. */
 public final class SimulatedNode {
+    /** A message costs about as much as reading this many rows. */
+    private static final int ROWS_PER_MESSAGE = 20;
+
     /** One life of the node. */
     public record Life(SimulatedNode machine, Task task, Node node, PeerPort peers) {}
 
@@ -43,6 +46,7 @@ public final class SimulatedNode {
     private final Disk tableDisk;
     private NodeSettings settings;
     private long longestWakeUp = 50 * Time.MICROSECOND;
+    private long nanosPerRow;
     private HeapGauge heap = HeapGauge.NONE;
     private @Nullable Life life;
 
@@ -130,6 +134,14 @@ public final class SimulatedNode {
         heap = next;
     }
 
+    /** Gives the node one processor, on which reading a row takes this long. By default nothing takes any time. */
+    public void setNanosPerRow(long nanos) {
+        nanosPerRow = nanos;
+        if (life != null) {
+            life.task.setNanosPerArrival(ROWS_PER_MESSAGE * nanos);
+        }
+    }
+
     public void setLongestWakeUp(long nanos) {
         longestWakeUp = nanos;
         if (life != null) {
@@ -145,6 +157,7 @@ public final class SimulatedNode {
         world.trace().note("* {} starts", name());
         Task task = host.spawn();
         task.setLongestWakeUp(longestWakeUp);
+        task.setNanosPerArrival(ROWS_PER_MESSAGE * nanosPerRow);
         PeerPort peers = new PeerPort(network, task);
         DiskStore logStore = new DiskStore(world, task, logDisk);
         DiskStore tableStore = new DiskStore(world, task, tableDisk);
@@ -169,7 +182,9 @@ public final class SimulatedNode {
         });
         observers.forEach(observer -> observer.started(started));
         task.loop(() -> {
+            long workBefore = workers.workDone();
             long sleep = workers.pass(node);
+            task.spend(nanosPerRow * (workers.workDone() - workBefore));
             observers.forEach(observer -> observer.passEnded(started));
             return sleep;
         });

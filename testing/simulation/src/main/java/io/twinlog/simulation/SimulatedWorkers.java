@@ -38,6 +38,14 @@ final class SimulatedWorkers implements Threads {
         workers = made;
     }
 
+    long workDone() {
+        long work = 0;
+        for (Worker worker : workers) {
+            work += worker.workDone();
+        }
+        return work;
+    }
+
     Worker any() {
         return workers.get(dice.nextInt(count));
     }

@@ -22,6 +22,9 @@ public final class Task implements Clock {
     private final List<Runnable> onDeath = new ArrayList<>();
     private LongSupplier poll = () -> LONGEST_SLEEP;
     private long longestWakeUp = 50 * Time.MICROSECOND;
+    private long busyUntil;
+    private long spentNanos;
+    private long nanosPerArrival;
     private long nextPass = NEVER;
     private long nextAlarm = NEVER;
     private long alarmWanted = NEVER;
@@ -65,6 +68,26 @@ public final class Task implements Clock {
     /** A busy machine wakes the loop late, so that more arrives in each pass. */
     public void setLongestWakeUp(long nanos) {
         longestWakeUp = nanos;
+    }
+
+    /** Each message or task then keeps the process busy for this long. */
+    public void setNanosPerArrival(long nanos) {
+        nanosPerArrival = nanos;
+    }
+
+    /** This pass has cost so much, and the next must wait for it. */
+    public void spend(long nanos) {
+        busyUntil = freeAt() + nanos;
+        spentNanos += nanos;
+    }
+
+    @Override
+    public long workNanos() {
+        return spentNanos;
+    }
+
+    private long freeAt() {
+        return Math.max(busyUntil, world.now());
     }
 
     public void pause() {
@@ -123,7 +146,7 @@ public final class Task implements Clock {
 
     private void wake() {
         if (nextPass == NEVER && !paused) {
-            nextPass = world.now() + world.dice().between(Time.MICROSECOND, longestWakeUp);
+            nextPass = freeAt() + world.dice().between(Time.MICROSECOND, longestWakeUp);
             world.at(nextPass, () -> {
                 nextPass = NEVER;
                 pass(arrived.size());
@@ -135,6 +158,11 @@ public final class Task implements Clock {
         if (!alive || paused) {
             return;
         }
+        if (world.now() < busyUntil) {
+            wake();
+            return;
+        }
+        spend(arrivals * nanosPerArrival);
         world.trace().stamp(world.now(), host.name());
         for (int i = 0; i < arrivals && alive; i++) {
             arrived.remove().run();
