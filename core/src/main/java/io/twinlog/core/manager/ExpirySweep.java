@@ -1,5 +1,6 @@
 package io.twinlog.core.manager;
 
+import java.util.stream.Gatherers;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.core.transactions.ExpireRows;
 import io.twinlog.core.worker.OwnCalls;
@@ -25,9 +26,10 @@ final class ExpirySweep {
     private static final int MEMORY_IN_FLIGHT = 24;
 
     private static final int DISK_ROWS = 1024;
+    private static final int DELETES_PER_LISTING = 8;
 
     /** Each delete that is on its way has a lane. Those before this one are for rows that nobody had locked. */
-    private static final int WAITING_LANE = 8;
+    private static final int WAITING_LANE = 32;
 
     private final Table table;
     private final boolean onDisk;
@@ -41,7 +43,7 @@ final class ExpirySweep {
     /** Its first try is small, and it is small again after rows that were too large together. */
     private int rows = FIRST_ROWS;
 
-    /** The index entry of a disk table from which the listing goes on. */
+    /** The index entry from which the search goes on. */
     private byte[] from = {};
 
     ExpirySweep(Table table, OwnCalls ownCalls, LongSupplier dueMillis) {
@@ -57,6 +59,7 @@ final class ExpirySweep {
             list();
         } else if (searches == 0) {
             rows = FIRST_ROWS;
+            from = new byte[0];
             findAndDelete();
         }
     }
@@ -68,10 +71,13 @@ final class ExpirySweep {
     private void findAndDelete() {
         ExpireRows page = newPage();
         searches++;
-        ownCalls.run(page.findAndDelete(rows), failure -> {
+        ownCalls.run(page.findAndDelete(from, rows), failure -> {
             searches--;
             awaitLocked(page);
-            if (failure.isEmpty() && page.hasMore()) {
+            if (failure.isEmpty() && page.hasPassedMany()) {
+                from = page.end();
+                findAndDelete();
+            } else if (failure.isEmpty() && page.hasMore()) {
                 rows = Math.min(4 * rows, MEMORY_ROWS);
                 while (searches < MEMORY_IN_FLIGHT) {
                     findAndDelete();
@@ -84,19 +90,21 @@ final class ExpirySweep {
     }
 
     private void list() {
-        int lane = busyLanes.nextClearBit(0);
-        if (searches > 0 || lane >= WAITING_LANE) {
+        int freeLanes = WAITING_LANE - busyLanes.get(0, WAITING_LANE).cardinality();
+        if (searches > 0 || freeLanes == 0) {
             return;
         }
         ExpireRows page = newPage();
         searches++;
-        ownCalls.run(page.list(from, rows), failure -> {
+        int rowsPerDelete = rows;
+        int deletes = rows < DISK_ROWS ? 1 : Math.min(freeLanes, DELETES_PER_LISTING);
+        ownCalls.run(page.list(from, deletes * rowsPerDelete), failure -> {
             searches--;
             awaitLocked(page);
             boolean goesOn = failure.isEmpty() && page.hasMore();
             from = goesOn ? page.end() : new byte[0];
-            if (failure.isEmpty() && !page.listed().isEmpty()) {
-                delete(page.listed(), lane);
+            if (failure.isEmpty()) {
+                page.listed().stream().gather(Gatherers.windowFixed(rowsPerDelete)).forEach(keys -> delete(keys, busyLanes.nextClearBit(0)));
             }
             if (goesOn) {
                 list();

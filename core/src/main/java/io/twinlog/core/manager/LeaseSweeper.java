@@ -1,5 +1,9 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.transactions.LeaseOperations.LeasedRow;
+import io.twinlog.core.memory.RowKey;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.twinlog.core.memory.LeasedRowVisitor;
 import io.twinlog.core.memory.MemoryStore;
 import io.twinlog.core.memory.MemoryTable;
@@ -35,10 +39,23 @@ final class LeaseSweeper {
     private static final int DELETE_BYTES = 256 << 10;
     private static final int LEAST_ROW_BYTES = 512;
 
+    private static final class Sweep {
+        final long lease;
+
+        /** So many of its rows were found locked. They come first in each listing, which passes over them. */
+        int lockedRows;
+
+        @Nullable LeasedRow oneLocked;
+
+        Sweep(long lease) {
+            this.lease = lease;
+        }
+    }
+
     private final EngineContext context;
     private final Sequencer sequencer;
     private final OwnCalls ownCalls;
-    private final Deque<Long> toList = new ArrayDeque<>();
+    private final Deque<Sweep> toList = new ArrayDeque<>();
     private final Deque<Long> emptied = new ArrayDeque<>();
     private int inFlight;
     private long notBeforeNanos;
@@ -52,7 +69,7 @@ final class LeaseSweeper {
     }
 
     void add(long closedLease) {
-        toList.add(closedLease);
+        toList.add(new Sweep(closedLease));
     }
 
     boolean hasWork() {
@@ -83,36 +100,50 @@ final class LeaseSweeper {
         }
         MemoryStore store = context.memory().tables().store(context.gate().shut());
         Map<MemoryTable, Table> tables = memoryTables();
-        Map<Table, List<byte[]>> found = new LinkedHashMap<>();
+        List<LeasedRow> found = new ArrayList<>();
         MutableLong room = new MutableLong(DELETE_BYTES);
-        LeasedRowVisitor collector = (rows, key, valueLength) -> {
-            Table table = tables.get(rows);
-            if (table != null) {
-                found.computeIfAbsent(table, _ -> new ArrayList<>()).add(key);
-                room.value -= Math.max(LEAST_ROW_BYTES, key.length + valueLength);
-            }
-            return room.value > 0;
-        };
-        List<Long> unfinished = new ArrayList<>();
-        for (int i = 0; i < LEASES_PER_STEP && !toList.isEmpty() && room.value > 0; i++) {
-            long lease = toList.removeFirst();
-            long roomBefore = room.value;
-            boolean complete = store.visitRowsOf(lease, collector);
-            (complete && room.value == roomBefore ? emptied : unfinished).add(lease);
-            if (!complete) {
-                break;
+        Map<Long, Sweep> unfinished = new LinkedHashMap<>();
+        boolean complete = true;
+        for (int i = 0; i < LEASES_PER_STEP && !toList.isEmpty() && room.value > 0 && complete; i++) {
+            Sweep sweep = toList.removeFirst();
+            MutableLong toPass = new MutableLong(sweep.lockedRows);
+            int foundBefore = found.size();
+            complete = store.visitRowsOf(sweep.lease, (rows, key, valueLength) -> {
+                Table table = tables.get(rows);
+                if (table != null && toPass.getAndDecrement() <= 0) {
+                    found.add(new LeasedRow(sweep.lease, table, new RowKey(key)));
+                    room.value -= Math.max(LEAST_ROW_BYTES, key.length + valueLength);
+                }
+                return room.value > 0;
+            });
+            if (!complete || found.size() > foundBefore) {
+                unfinished.put(sweep.lease, sweep);
+            } else if (sweep.oneLocked != null) {
+                delete(List.of(sweep.oneLocked), null, () -> add(sweep.lease));
+            } else {
+                emptied.add(sweep.lease);
             }
         }
         if (found.isEmpty()) {
-            toList.addAll(unfinished);
+            toList.addAll(unfinished.values());
             return;
         }
-        LongHashSet leases = new LongHashSet();
-        leases.addAll(unfinished);
+        List<LeasedRow> locked = new ArrayList<>();
+        delete(found, locked, () -> {
+            for (LeasedRow row : locked) {
+                Sweep sweep = Objects.requireNonNull(unfinished.get(row.lease()));
+                sweep.lockedRows++;
+                sweep.oneLocked = row;
+            }
+            toList.addAll(unfinished.values());
+        });
+    }
+
+    private void delete(List<LeasedRow> rows, @Nullable List<LeasedRow> locked, Runnable then) {
         inFlight++;
-        ownCalls.run(LeaseOperations.deleteRows(found, leases::contains), _ -> {
+        ownCalls.run(LeaseOperations.deleteRows(rows, locked), _ -> {
             inFlight--;
-            toList.addAll(unfinished);
+            then.run();
         });
     }
 

@@ -63,22 +63,26 @@ public final class ExpireRows {
         return locked;
     }
 
+    /** Whether so many were locked that the next search should begin at the {@link #end} of this one. */
+    public boolean hasPassedMany() {
+        return passed >= MOST_PASSED;
+    }
+
     /** Where the next listing goes on. */
     public byte[] end() {
         return Keys.successor(lastEntry.toByteArray());
     }
 
     /** For a memory table, whose rows are found and deleted in one step. */
-    public Operation findAndDelete(int mostRows) {
+    public Operation findAndDelete(byte[] from, int mostRows) {
         return (workspace, _) -> {
             Table table = begin(workspace);
             if (table != null) {
                 KeyList keys = workspace.foundKeys;
-                findDue(workspace, table, new byte[0], mostRows);
+                findDue(workspace, table, from, mostRows);
                 while (more && 2 * keys.size() < mostRows && !isSpent()) {
                     findDue(workspace, table, end(), mostRows);
                 }
-                more &= keys.size() > 0;
                 delete(workspace, table, keys, false);
             }
         };

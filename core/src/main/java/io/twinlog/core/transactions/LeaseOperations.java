@@ -15,7 +15,7 @@ import io.twinlog.protocol.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The life of a lease: granted, checked at each renewal, closed, emptied of its rows, removed. */
@@ -57,41 +57,45 @@ public final class LeaseOperations {
         return new LockTable.Need(TableRef.LEASES.id(), Span.prefix(Lease.key(number)), true);
     }
 
-    /** Deletes those of these rows that still belong to a closed lease: a reconnect may have taken some over. */
-    public static Operation deleteRows(Map<Table, List<byte[]>> keys, LongPredicate isClosed) {
+    public record LeasedRow(long lease, Table table, RowKey key) {}
+
+    /**
+     * Deletes those of these rows that still belong to their closed leases: a reconnect may have taken some over.
+     *
+     * @param locked gets the rows that were passed over for their locks; null to wait for those instead
+     */
+    public static Operation deleteRows(List<LeasedRow> rows, @Nullable List<LeasedRow> locked) {
+        Map<Integer, List<LeasedRow>> byTable = rows.stream().collect(Collectors.groupingBy(row -> row.table.id()));
         return (workspace, _) -> {
-            // It waits for a lock only if there is nothing else to delete, so that a locked row holds up no others.
-            keys.forEach((table, ofTable) -> deleteRows(workspace, table, ofTable, isClosed, false));
-            if (workspace instanceof DirectWorkspace direct && !direct.hasWritten()) {
-                keys.forEach((table, ofTable) -> deleteRows(workspace, table, ofTable, isClosed, true));
+            if (locked != null) {
+                locked.clear();
             }
+            byTable.values().forEach(ofTable -> deleteRows(workspace, ofTable, locked));
         };
     }
 
-    private static void deleteRows(
-            Workspace workspace, Table found, List<byte[]> keys, LongPredicate isClosed, boolean waits) {
+    private static void deleteRows(Workspace workspace, List<LeasedRow> ofTable, @Nullable List<LeasedRow> locked) {
+        Table found = ofTable.getFirst().table;
         Table table = workspace.schema().find(found.name()).orElse(null);
         if (table == null || table.id() != found.id()) {
             return;
         }
         TableRef rows = TableRef.of(table);
         Indexes indexes = new Indexes(table);
-        List<RowKey> rowKeys = keys.stream().map(RowKey::new).toList();
-        rowKeys.forEach(
-                key -> workspace.access.willWrite(workspace.tables.table(rows.id()), key, key.array(), 0, Writes.NONE));
+        ofTable.forEach(row -> workspace.access.willWrite(workspace.tables.table(rows.id()), row.key, row.key.array(), 0, Writes.NONE));
         workspace.access.prefetch();
         ByteSink value = workspace.foundRow;
-        for (RowKey key : rowKeys) {
-            if (WritingWorkspace.hasWrittenABatch(workspace)
-                    || (!waits
-                            && workspace instanceof DirectWorkspace direct
-                            && (direct.seemsLocked(rows, key.array(), key.length())
-                                    || indexes.seemsLocked(direct, key)))) {
+        for (LeasedRow row : ofTable) {
+            RowKey key = row.key;
+            if (WritingWorkspace.hasWrittenABatch(workspace)) {
+                return;
+            } else if (locked != null && workspace instanceof DirectWorkspace direct && (direct.seemsLocked(rows, key.array(), key.length()) || indexes.seemsLocked(direct, key))) {
+                locked.add(row);
                 continue;
             }
             value.clear();
             if (workspace.get(rows, key, true, value) != Writes.NONE
-                    && isClosed.test(new ByteSource(value.array()).readVarLong())) {
+                    && new ByteSource(value.array()).readVarLong() == row.lease) {
                 value.clear();
                 workspace.write(rows, key, null, value);
                 indexes.update(workspace, key, value.array(), 0, value.size(), null);

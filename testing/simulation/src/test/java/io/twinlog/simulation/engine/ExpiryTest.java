@@ -7,7 +7,6 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
@@ -292,7 +291,6 @@ class ExpiryTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "t3-one-locked-row-stops-expiry", failsWith = "a due row that nobody has locked")
     void thousandsOfLockedRowsThatAreDueHoldUpNoOther() {
         await(db.tables().createIndexAsync(MEMORY, new IndexDefinition("by_count", List.of("count"), false)));
         Duration ttl = Duration.ofSeconds(2);
@@ -317,6 +315,21 @@ class ExpiryTest extends EngineScenario {
         await(db.leases().endAsync(lease));
         keepCounting(holder, MEMORY, 1);
         assertThat(ids(Scan.of(MEMORY))).containsExactly("counted");
+    }
+
+    @Test
+    void thousandsOfLockedRowsOfAnEndedLeaseHoldUpNoOther() {
+        await(db.tables().createIndexAsync(MEMORY, new IndexDefinition("by_count", List.of("count"), false)));
+        LeaseId lease = await(db.leases().grantAsync(Duration.ofMinutes(1)));
+        load(3000, (steps, number) -> steps.put(MEMORY, row(numbered(number), number % 700 == 0 ? 2 : 1)).lease(lease));
+        OpenTransaction holder = begin();
+        keepCounting(holder, MEMORY, 1);
+        await(db.leases().endAsync(lease));
+        keepCounting(holder, MEMORY, 1);
+        assertThat(list(Scan.of(MEMORY)).size()).isEqualTo(2995);
+        await(holder.commit());
+        cluster.runFor(SECOND / 2);
+        assertThat(ids(Scan.of(MEMORY))).isEmpty();
     }
 
     /** Locks the index entries of the rows whose count is one, and not those rows. */
@@ -431,7 +444,6 @@ class ExpiryTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "t4-disk-rows-expire-too-slowly", failsWith = "overdue rows, earlier and later")
     void diskRowsGoAsFastAsTheyComeFromWritersThatNeverPause() {
         putFor(DISK, "first", 1);
         cluster.nodes().forEach(node -> node.disks().forEach(disk -> disk.setSlowness(100 * MILLISECOND)));
