@@ -1,12 +1,12 @@
 package io.twinlog.client;
 
-import io.twinlog.protocol.Reply;
 import static io.twinlog.client.ScriptedCluster.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.ScriptedCluster.Received;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Outcome;
+import io.twinlog.protocol.Reply;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -124,6 +124,16 @@ class WindowTest extends ScriptedTest {
         grant(12);
         cluster.pass(1);
         assertThat(cluster.calls).hasSize(12);
+    }
+
+    @Test
+    void aBurstThatWaitsLongForCreditIsAnsweredWhole() {
+        cluster.pass(10_000);
+        db = db.withTimeout(Duration.ofSeconds(5));
+        offer(1, 10);
+        var burst = Stream.generate(() -> write(db)).limit(4000 * CAPACITY).toList();
+        offer(0, 4100);
+        assertThat(burst).allMatch(call -> call.isDone() && !call.isCompletedExceptionally());
     }
 
     @Test

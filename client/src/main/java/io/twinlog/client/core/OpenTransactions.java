@@ -62,6 +62,7 @@ public final class OpenTransactions {
     private final Timing timing;
     private final Alarm alarm;
     private final Window window = new Window(FIRST_SIZE, PARTS_OF_TIMEOUT);
+    private final LoadShedder shedder = new LoadShedder();
     private final Deque<Ticket> waiting = new ArrayDeque<>();
 
     /** The tickets that are too late and have yet to be refused. Only the event thread changes this queue. */
@@ -110,8 +111,10 @@ public final class OpenTransactions {
             }
             if (!waiting.isEmpty() || !begins(ticket, 0, ticket.joinedAt)) {
                 if (waiting.isEmpty()) {
+                    shedder.onQueueEmpty();
                     advanceSoon();
                 }
+                shedder.onJoined(ticket);
                 waiting.add(ticket);
                 earliestDeadline = Math.min(earliestDeadline, ticket.deadline);
                 return;
@@ -141,6 +144,7 @@ public final class OpenTransactions {
         synchronized (this) {
             open.remove(ticket);
             if (answered) {
+                shedder.onServed();
                 window.onRan(ticket.tripNanos == 0 ? null : ticket, now);
             } else {
                 window.onLost(ticket, now);
@@ -171,7 +175,7 @@ public final class OpenTransactions {
             }
             for (Ticket first = waiting.peek(); first != null; first = waiting.peek()) {
                 boolean overloaded = now - first.joinedAt > first.timeout / 2;
-                if (!closed && window.isHopeless(first, now)) {
+                if (!closed && shedder.sheds(first, window.isHopeless(first, now), waiting.size())) {
                     late.add(waiting.removeFirst());
                 } else if (begins(overloaded ? waiting.getLast() : first, begun.size(), now)) {
                     begun.add(overloaded ? waiting.removeLast() : waiting.removeFirst());
@@ -224,6 +228,7 @@ public final class OpenTransactions {
 
     synchronized void onFailover() {
         window.onInterruption();
+        shedder.onAttached(timing.now());
     }
 
     /** Lets every waiting transaction begin, so that it finds that the client is closed. */

@@ -35,6 +35,10 @@ final class Session {
     private final SentCalls inFlight = new SentCalls();
     private final LoadShedder shedder = new LoadShedder();
 
+    /** How long the last call took that was answered in order, and its number. */
+    private long lastFlight;
+
+    private long lastTimed;
     private long bytesInFlight;
 
     /** Those of the calls in flight that were sent under an earlier attachment. A new lock manager may hold them back for long. */
@@ -73,7 +77,7 @@ final class Session {
         if (unsent.size() == 0) {
             shedder.onQueueEmpty();
         }
-        if (call.place == 0) {
+        if (call.place == 0 && !call.isRenewal()) {
             call.joinedAt = timing.recent();
             shedder.onJoined(call);
         }
@@ -121,7 +125,8 @@ final class Session {
         if (call.holdsLocks()) {
             return now >= call.deadline;
         }
-        return call.isRenewal() ? now >= call.runBy() : shedder.sheds(call, unsent.size(), now);
+        boolean late = now >= call.runBy();
+        return call.isRenewal() ? late : shedder.sheds(call, late || call.isHopeless(lastFlight, now), unsent.size());
     }
 
     private boolean fits(Call call, Connection manager) {
@@ -142,7 +147,7 @@ final class Session {
         call.firstSent = known;
         call.isOnlyAskedAbout = false;
         call.sentUnder = catalog.newest();
-        shedder.onSent(now);
+        call.sentAt = now;
         unsent.onSent(call);
         inFlight.add(call);
         bytesInFlight += call.bytes;
@@ -150,7 +155,7 @@ final class Session {
 
     /** Asks again about each call that may have taken effect. The others simply start over. */
     void onAttached(Connection manager, Reply.Attached attached) {
-        shedder.onInterruption(lastSequence);
+        forgetFlights();
         shedder.onAttached(timing.recent());
         known = new Request.FirstSent(attached.session(), attached.diskPosition());
         takeInFlight(call -> !call.hasEffect && !call.wanted.getAsBoolean())
@@ -178,7 +183,7 @@ final class Session {
     void tick(long now) {
         Connection manager = locator.manager();
         if (manager != null && manager.suspect(now)) {
-            shedder.onInterruption(lastSequence);
+            forgetFlights();
         }
         unsent.tick();
         sendWhatFits();
@@ -231,7 +236,7 @@ final class Session {
                 || (failed.code() == ErrorCode.CONFLICT && call != null && call.command instanceof Command.Run)) {
             noteRan(call);
         } else if (call != null) {
-            shedder.onEnded(call, false, timing.recent());
+            noteFlight(call, false);
         }
         if (call != null) {
             call.firstSent = null;
@@ -246,9 +251,24 @@ final class Session {
         }
     }
 
+    /** A call that a later one has overtaken waited for a lock or a disk, as the next need not. */
+    private void noteFlight(Call call, boolean ran) {
+        if (call.sequence > lastTimed && !call.isRenewal()) {
+            lastTimed = ran ? call.sequence : lastTimed;
+            lastFlight = Math.max(ran ? 0 : lastFlight, timing.recent() - call.sentAt);
+        }
+    }
+
+    /** After a silence or a failover, how long the calls now in flight take says nothing of the next ones. */
+    private void forgetFlights() {
+        lastTimed = lastSequence;
+        lastFlight = 0;
+    }
+
     private void noteRan(@Nullable Call call) {
         if (call != null) {
-            shedder.onEnded(call, true, timing.recent());
+            noteFlight(call, true);
+            shedder.onServed();
             unsent.onRan(call);
         }
     }
@@ -305,7 +325,7 @@ final class Session {
     /** Gives up on the calls that match. */
     void abandon(Predicate<Call> which, String why) {
         for (Call call : takeInFlight(which)) {
-            shedder.onEnded(call, false, timing.recent());
+            noteFlight(call, false);
             call.abandon(true, why);
         }
         unsent.take(which).forEach(call -> call.abandon(false, why));

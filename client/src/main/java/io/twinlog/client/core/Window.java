@@ -134,19 +134,13 @@ final class Window {
             waryUntil = now + partsOfTimeout * target(call);
         } else if (size < Session.MOST_CALLS) {
             // Any other answer cannot shrink it, since the client may have had little to send.
-            double growth = Math.max(1, Math.min(mostGrowth(call, now), target(call) / (double) flight));
+            double growth = Math.max(1, Math.min(mostGrowth(now), target(call) / (double) flight));
             size = Math.max(size, sizeFor(ranMeanwhile * growth));
         }
     }
 
-    /**
-     * Clients take turns, so one quick flight may be luck. A call with a short timeout would not outlive the queue that
-     * came of trusting it.
-     */
-    private double mostGrowth(Slot call, long now) {
-        if (target(call) >= LONGEST_TARGET) {
-            return Session.MOST_CALLS;
-        }
+    /** Clients take turns, so one quick flight may be luck. */
+    private double mostGrowth(long now) {
         return now < waryUntil ? 1.25 : 2;
     }
 

@@ -38,7 +38,8 @@ public final class Credit {
      */
     public boolean endTurn(long waitNanos, long nowNanos) {
         longestWaitNanos = Math.max(longestWaitNanos, waitNanos);
-        long targetNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(LONGEST_TIMEOUT_MS / 4, shortestTimeoutMs)) / PARTS_OF_TIMEOUT;
+        long targetNanos =
+                TimeUnit.MILLISECONDS.toNanos(Math.max(LONGEST_TIMEOUT_MS / 4, shortestTimeoutMs)) / PARTS_OF_TIMEOUT;
         boolean queues = longestWaitNanos > targetNanos / 2;
         long calls = taken - takenBefore;
         window = queues ? window : Math.max(window, 2 * calls);

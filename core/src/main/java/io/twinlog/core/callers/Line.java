@@ -18,10 +18,17 @@ public final class Line {
 
     private static final int PASSAGES_AVERAGED = 8;
 
+    private static final Use NO_USE = new Use();
+
     private enum State {
         WAITING,
         ADMITTED,
         OUT
+    }
+
+    private static final class Use {
+        int waitingCallers;
+        long admittedWeight;
     }
 
     private final Clock clock;
@@ -35,7 +42,11 @@ public final class Line {
 
     private long waitingWeight;
     private int waitingCallers;
-    private final Map<String, Integer> waitingCallersByCredential = new HashMap<>();
+
+    /** Those that have a call waiting or admitted. */
+    private final Map<String, Use> credentials = new HashMap<>();
+
+    private final StageQuota quota;
     private long admittedWeight;
     /** How long the last few stayed once they were admitted. */
     private long passageNanos;
@@ -46,6 +57,7 @@ public final class Line {
     public Line(Clock clock, long capacity) {
         this.clock = clock;
         this.capacity = capacity;
+        this.quota = new StageQuota(capacity);
     }
 
     public long capacity() {
@@ -69,7 +81,10 @@ public final class Line {
     }
 
     private boolean hasRoomFor(Pass pass) {
-        return open && (admittedWeight == 0 || admittedWeight + pass.weight <= capacity);
+        long held = pass.caller.use().admittedWeight;
+        return open
+                && (admittedWeight == 0 || admittedWeight + pass.weight <= capacity)
+                && (held == 0 || held + pass.weight <= quota.weight());
     }
 
     private boolean isInTime(Pass pass, long waitNanos, long nowNanos) {
@@ -111,7 +126,21 @@ public final class Line {
             Line.this.waitingWeight += weight;
             if (callers != 0) {
                 waitingCallers += callers;
-                waitingCallersByCredential.merge(credential, callers, (a, b) -> a + b == 0 ? null : a + b);
+                addUse(callers, 0);
+            }
+        }
+
+        private Use use() {
+            return credentials.getOrDefault(credential, NO_USE);
+        }
+
+        private void addUse(int callers, long admitted) {
+            Use use = credentials.computeIfAbsent(credential, _ -> new Use());
+            use.waitingCallers += callers;
+            use.admittedWeight += admitted;
+            admittedWeight += admitted;
+            if (use.waitingCallers == 0 && use.admittedWeight == 0) {
+                credentials.remove(credential);
             }
         }
 
@@ -132,6 +161,7 @@ public final class Line {
         public Pass join(long weight, long deadlineNanos, Runnable onTurn) {
             long now = clock.nowNanos();
             synchronized (Line.this) {
+                quota.onAsked(credential, now);
                 Pass pass = new Pass(this, weight, deadlineNanos, onTurn);
                 if (hasRoomFor(pass) && (waiting.isEmpty() || pass.place < waiting.getFirst().place)) {
                     pass.admit(now);
@@ -140,7 +170,7 @@ public final class Line {
                 } else {
                     return pass;
                 }
-                end = pass.place + weight * waitingCallersByCredential.getOrDefault(credential, 1);
+                end = pass.place + weight * Math.max(1, use().waitingCallers);
                 return pass;
             }
         }
@@ -175,7 +205,7 @@ public final class Line {
 
         private void admit(long nowNanos) {
             front = Math.max(front, place);
-            admittedWeight += weight;
+            caller.addUse(0, weight);
             admittedNanos = nowNanos;
             state = State.ADMITTED;
         }
@@ -200,7 +230,8 @@ public final class Line {
             long now = clock.nowNanos();
             synchronized (Line.this) {
                 if (state == State.ADMITTED) {
-                    admittedWeight -= weight;
+                    caller.addUse(0, -weight);
+                    quota.onPassed(weight, now - admittedNanos);
                     passageNanos += (now - admittedNanos - passageNanos) / PASSAGES_AVERAGED;
                 } else if (state == State.WAITING) {
                     setWaiting(false);

@@ -1,6 +1,5 @@
 package io.twinlog.core.manager;
 
-import java.util.stream.Gatherers;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.core.transactions.ExpireRows;
 import io.twinlog.core.worker.OwnCalls;
@@ -11,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.stream.Gatherers;
 
 /**
  * Has one table's rows deleted whose time is up. It passes over those that are locked, and leaves them to one transaction that waits, so
@@ -104,7 +104,9 @@ final class ExpirySweep {
             boolean goesOn = failure.isEmpty() && page.hasMore();
             from = goesOn ? page.end() : new byte[0];
             if (failure.isEmpty()) {
-                page.listed().stream().gather(Gatherers.windowFixed(rowsPerDelete)).forEach(keys -> delete(keys, busyLanes.nextClearBit(0)));
+                page.listed().stream()
+                        .gather(Gatherers.windowFixed(rowsPerDelete))
+                        .forEach(keys -> delete(keys, busyLanes.nextClearBit(0)));
             }
             if (goesOn) {
                 list();

@@ -1,15 +1,12 @@
 package io.twinlog.core.manager;
 
-import io.twinlog.core.transactions.LeaseOperations.LeasedRow;
-import io.twinlog.core.memory.RowKey;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.twinlog.core.memory.LeasedRowVisitor;
 import io.twinlog.core.memory.MemoryStore;
 import io.twinlog.core.memory.MemoryTable;
+import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.state.MemoryTables;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.core.transactions.LeaseOperations;
+import io.twinlog.core.transactions.LeaseOperations.LeasedRow;
 import io.twinlog.core.worker.OwnCalls;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Table;
@@ -19,10 +16,11 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import org.agrona.collections.LongHashSet;
 import org.agrona.collections.MutableLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the rows of closed leases, and then the leases. It works in small steps with pauses between them, since each listing of rows stops the workers.
@@ -45,7 +43,8 @@ final class LeaseSweeper {
         /** So many of its rows were found locked. They come first in each listing, which passes over them. */
         int lockedRows;
 
-        @Nullable LeasedRow oneLocked;
+        @Nullable
+        LeasedRow oneLocked;
 
         Sweep(long lease) {
             this.lease = lease;

@@ -82,14 +82,17 @@ public final class LeaseOperations {
         }
         TableRef rows = TableRef.of(table);
         Indexes indexes = new Indexes(table);
-        ofTable.forEach(row -> workspace.access.willWrite(workspace.tables.table(rows.id()), row.key, row.key.array(), 0, Writes.NONE));
+        ofTable.forEach(row -> workspace.access.willWrite(
+                workspace.tables.table(rows.id()), row.key, row.key.array(), 0, Writes.NONE));
         workspace.access.prefetch();
         ByteSink value = workspace.foundRow;
         for (LeasedRow row : ofTable) {
             RowKey key = row.key;
             if (WritingWorkspace.hasWrittenABatch(workspace)) {
                 return;
-            } else if (locked != null && workspace instanceof DirectWorkspace direct && (direct.seemsLocked(rows, key.array(), key.length()) || indexes.seemsLocked(direct, key))) {
+            } else if (locked != null
+                    && workspace instanceof DirectWorkspace direct
+                    && (direct.seemsLocked(rows, key.array(), key.length()) || indexes.seemsLocked(direct, key))) {
                 locked.add(row);
                 continue;
             }

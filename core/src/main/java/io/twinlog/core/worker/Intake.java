@@ -1,7 +1,7 @@
 package io.twinlog.core.worker;
 
-import io.twinlog.core.callers.Credit;
 import io.twinlog.core.callers.Binding;
+import io.twinlog.core.callers.Credit;
 import io.twinlog.core.callers.FairQueue;
 import io.twinlog.core.callers.HeapMeter;
 import io.twinlog.core.callers.Line;
@@ -185,6 +185,8 @@ final class Intake {
                 ByteSource in = session.inbox.unread();
                 if (in == null) {
                     break;
+                } else if (first && session.diskBacklog.isFull(nowNanos)) {
+                    stall();
                 } else if (EncodedCall.comesNext(in)) {
                     call = read(in);
                 } else if (!takeMessage(in, first)) {

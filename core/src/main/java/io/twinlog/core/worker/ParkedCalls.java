@@ -36,6 +36,7 @@ final class ParkedCalls {
     /** A disk commit that finds room in this last part of its time is refused, since its answer might come too late. */
     private static final int LAST_PART = 8;
 
+    private static final long NOT_FOR_DISK = Long.MIN_VALUE;
     private static final Failure NO_ROOM = ErrorCode.OVERLOADED.failure("too many calls are waiting on this node");
     private static final Failure DISK_BUSY = ErrorCode.OVERLOADED.failure("too many reads are waiting for the disk");
     private static final Failure LATE_READ =
@@ -56,6 +57,9 @@ final class ParkedCalls {
         /** For a disk commit, says whether that room has come. It throws a {@link Failure} if it will not. */
         @Nullable
         BooleanSupplier hasRoomForResult;
+
+        /** When it began to wait for the disk, if it does. */
+        long diskWaitBeganNanos = NOT_FOR_DISK;
 
         Ticket(Call call, String waitsFor) {
             this.call = call;
@@ -194,6 +198,7 @@ final class ParkedCalls {
         call.wantedBytes = missed.stream().mapToLong(Wanted::bytes).sum();
         Ticket ticket = new Ticket(call, "a disk read");
         if (park(ticket, true)) {
+            countAsDiskWait(ticket);
             Consumer<List<Found>> done = found -> worker.execute(() -> onRows(ticket, fetched, found));
             place.threads.onLoop(() -> worker.desk.fetch(missed, fetched, done));
         }
@@ -237,7 +242,16 @@ final class ParkedCalls {
         Ticket ticket = new Ticket(call, "the disk log");
         call.diskPass = Call.leave(call.diskPass);
         call.diskPass = ticket.join(call.session.diskCommits, weight, call.deadlineNanos);
-        return awaitTurn(ticket, call.diskPass);
+        boolean admitted = awaitTurn(ticket, call.diskPass);
+        if (!ticket.isVoid()) {
+            countAsDiskWait(ticket);
+        }
+        return admitted;
+    }
+
+    private void countAsDiskWait(Ticket ticket) {
+        ticket.diskWaitBeganNanos = place.clock.nowNanos();
+        ticket.call.session.diskBacklog.onWaitBegun(ticket.diskWaitBeganNanos);
     }
 
     private boolean awaitTurn(Ticket ticket, Line.Pass pass) {
@@ -292,7 +306,11 @@ final class ParkedCalls {
         Call call = ticket.call;
         if (!parked.remove(call, ticket)) {
             return;
-        } else if (refusal != null) {
+        }
+        if (ticket.diskWaitBeganNanos != NOT_FOR_DISK) {
+            call.session.diskBacklog.onWaitEnded(refusal == null, ticket.diskWaitBeganNanos, place.clock.nowNanos());
+        }
+        if (refusal != null) {
             call.session.intake.refuse(call, refusal);
             return;
         } else if (ticket.pass != null && !ticket.pass.isAdmitted()) {

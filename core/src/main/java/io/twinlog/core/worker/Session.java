@@ -54,6 +54,7 @@ public final class Session {
     final Line.Caller largeRuns;
     final Line.Caller largeAnswers;
     final Line.Caller diskCommits;
+    final DiskBacklog diskBacklog;
     final Inbox inbox;
     final Outbox outbox;
     final Intake intake;
@@ -81,6 +82,7 @@ public final class Session {
         requests = place.budget.requests().newAccount();
         waiting = place.budget.waiting().newAccount();
         answers = place.budget.answers().newAccount();
+        diskBacklog = new DiskBacklog(waiting, place.budget.waiting().capacityBytes());
         inbox = new Inbox(requests, place.budget.requests().beside());
         outbox = new Outbox(place, worker.replies, outlet, answers, () -> worker.attendTo(this));
         largeRuns = place.budget.largeRun().newCaller();

@@ -151,8 +151,8 @@ public final class Worker {
         }
         if (runner.isIdle()) {
             for (Intake intake : inTurn) {
-intake.endTurn(now);
-}
+                intake.endTurn(now);
+            }
             inTurn.clear();
             sleep = queue.isEmpty() ? Long.MAX_VALUE : 0;
         }

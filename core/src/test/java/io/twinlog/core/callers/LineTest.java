@@ -65,6 +65,23 @@ class LineTest implements Clock {
         assertThat(alone).allMatch(Line.Pass::isOut);
     }
 
+    /** The stage passes one call in each millisecond, in order, and holds a second's worth. */
+    @Test
+    void oneCredentialDoesNotFillAStageThatAnotherUses() {
+        Line slow = new Line(this, 10_000);
+        Line.Caller greedy = slow.newCaller();
+        Line.Caller modest = slow.newCaller();
+        modest.belongTo("modest");
+        join(modest, 10, NEVER).leave();
+        List<Line.Pass> flood =
+                Stream.generate(() -> join(greedy, 10, NEVER)).limit(3000).toList();
+        for (Line.Pass pass : flood.subList(0, 1500)) {
+            now += 1_000_000;
+            pass.leave();
+        }
+        assertThat(flood).filteredOn(Line.Pass::isAdmitted).hasSizeBetween(10, 50);
+    }
+
     @Test
     void aCallThatWouldBeLateIsTurnedAwayAtEitherEnd() {
         Line.Caller caller = line.newCaller();

@@ -102,7 +102,7 @@ final class RandomMessages {
                     new Reply.Pong(number(), number()),
                     new Reply.Clock(number()),
                     new Reply.ClientCount(count()),
-new Reply.Credit(number()),
+                    new Reply.Credit(number()),
                     new Reply.WatchProgress(version(), some(this::number)),
                     new Reply.SharedChanges(some(this::number), count(), bytes(), version()),
                     new Reply.Unprepared(count()),

@@ -62,7 +62,9 @@ final class RawClient implements AutoCloseable {
             frame = new ByteSource(in.readNBytes(in.readInt()));
         }
         Reply reply = ReplyCodec.read(frame);
-        return reply instanceof Reply.Clock || reply instanceof Reply.ClientCount || reply instanceof Reply.Credit ? next() : reply;
+        return reply instanceof Reply.Clock || reply instanceof Reply.ClientCount || reply instanceof Reply.Credit
+                ? next()
+                : reply;
     }
 
     boolean closedByNode() throws IOException {

@@ -321,7 +321,10 @@ class ExpiryTest extends EngineScenario {
     void thousandsOfLockedRowsOfAnEndedLeaseHoldUpNoOther() {
         await(db.tables().createIndexAsync(MEMORY, new IndexDefinition("by_count", List.of("count"), false)));
         LeaseId lease = await(db.leases().grantAsync(Duration.ofMinutes(1)));
-        load(3000, (steps, number) -> steps.put(MEMORY, row(numbered(number), number % 700 == 0 ? 2 : 1)).lease(lease));
+        load(
+                3000,
+                (steps, number) -> steps.put(MEMORY, row(numbered(number), number % 700 == 0 ? 2 : 1))
+                        .lease(lease));
         OpenTransaction holder = begin();
         keepCounting(holder, MEMORY, 1);
         await(db.leases().endAsync(lease));

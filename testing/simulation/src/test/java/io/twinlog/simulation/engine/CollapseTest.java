@@ -1,0 +1,144 @@
+package io.twinlog.simulation.engine;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.Terms.arg;
+import static io.twinlog.client.Terms.value;
+import static io.twinlog.simulation.world.Time.MICROSECOND;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Prepared;
+import io.twinlog.client.Scan;
+import io.twinlog.client.Twinlog;
+import io.twinlog.core.port.Coverage;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Nodes on which every step takes time are offered ten times what they can do, and then a third of it. */
+class CollapseTest extends EngineScenario {
+
+    enum Kind {
+        MEMORY_WRITES,
+        DISK_WRITES,
+        SCANS,
+        READS,
+        TRANSACTIONS
+    }
+
+    private final Prepared memoryWrite = addTo(MEMORY);
+    private final Prepared diskWrite = addTo(DISK);
+    private final Prepared scan =
+            steps(steps -> steps.scan(Scan.of(MEMORY).limit(1000)).quiet()).prepare();
+    private List<Twinlog> clients = List.of();
+    private Kind kind;
+    private int made;
+    private int open;
+    private int answered;
+    private int failed;
+    private long slowestNanos;
+
+    /** Only calls that were made from then on count as failed or slow. */
+    private long countedFrom;
+
+    private static Prepared addTo(String table) {
+        return steps(steps ->
+                        steps.add(table, with("id", arg(0)), "count", value(1)).quiet())
+                .prepare();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "MEMORY_WRITES,300",
+        "MEMORY_WRITES,4000",
+        "DISK_WRITES,300",
+        "DISK_WRITES,4000",
+        "SCANS,300",
+        "SCANS,4000",
+        "READS,300",
+        "READS,4000",
+        "TRANSACTIONS,300",
+        "TRANSACTIONS,4000"
+    })
+    void nearlyThePeakIsAnsweredAndAllIsNormalTwoSecondsLater(Kind offered, int timeoutMs) {
+        kind = offered;
+        load(1000, (steps, number) -> steps.put(MEMORY, row(numbered(number), 0)));
+        clients = many(6, _ -> cluster.connect().withTimeout(Duration.ofMillis(timeoutMs)));
+        long copies = cluster.world().trace().count(Coverage.MEMORY_COPY_BEGUN);
+        cluster.nodes()
+                .forEach(node -> node.setNanosPerRow(
+                        kind == Kind.SCANS || kind == Kind.READS ? MICROSECOND / 2 : 4 * MICROSECOND));
+        double peak = peakPerSecond();
+
+        offer(10 * peak, 1);
+        offer(10 * peak, 3);
+        double share = answered / 3.0 / peak;
+        offer(peak / 3, 2);
+        long slowestInOverload = slowestNanos;
+        countedFrom = cluster.world().now();
+        slowestNanos = failed = 0;
+        offer(peak / 3, 1);
+        cluster.await("the last answers", () -> open == 0);
+        assertThat(share).as("the share of the peak").isGreaterThan(0.9);
+        assertThat(slowestInOverload).as("the slowest call").isLessThan((timeoutMs + 30) * MILLISECOND);
+        assertThat(failed).as("failures afterwards").isZero();
+        assertThat(slowestNanos).as("the slowest call afterwards").isLessThan(200 * MILLISECOND);
+        assertThat(cluster.world().trace().count(Coverage.MEMORY_COPY_BEGUN)).isEqualTo(copies);
+    }
+
+    private double peakPerSecond() {
+        long end = cluster.world().now() + SECOND;
+        for (int caller = 0; caller < 120; caller++) {
+            callUntil(end);
+        }
+        cluster.runFor(SECOND);
+        int peak = answered;
+        cluster.await("the answers", () -> open == 0);
+        return peak;
+    }
+
+    private void callUntil(long end) {
+        if (cluster.world().now() < end) {
+            call(() -> callUntil(end));
+        }
+    }
+
+    private void offer(double perSecond, int seconds) {
+        answered = 0;
+        int first = made;
+        for (int millis = 1; millis <= 1000 * seconds; millis++) {
+            while (made - first < perSecond * millis / 1000) {
+                call(() -> {});
+            }
+            cluster.runFor(MILLISECOND);
+        }
+    }
+
+    private void call(Runnable then) {
+        Twinlog client = clients.get(made % clients.size());
+        String key = numbered(made++);
+        long start = cluster.world().now();
+        open++;
+        CompletableFuture<?> call = switch (kind) {
+            case MEMORY_WRITES -> client.runAsync(memoryWrite, Arguments.of(key));
+            case DISK_WRITES -> client.runAsync(diskWrite, Arguments.of(key));
+            case SCANS -> client.runAsync(scan, Arguments.none());
+            case READS -> client.reads().runAsync(scan, Arguments.none());
+            case TRANSACTIONS ->
+                client.transactAsync(tx -> tx.getAsync(MEMORY, id(key)).thenApply(_ -> tx.put(MEMORY, row(key, 1))));
+        };
+        var _ = call.whenComplete((_, error) -> {
+            open--;
+            answered += error == null ? 1 : 0;
+            if (start >= countedFrom) {
+                failed += error == null ? 0 : 1;
+                slowestNanos = Math.max(slowestNanos, cluster.world().now() - start);
+            }
+            then.run();
+        });
+    }
+}
