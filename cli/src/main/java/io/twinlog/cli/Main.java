@@ -57,6 +57,7 @@ public final class Main {
         all.put("index", () -> new CommandLine(new IndexCommand()));
         all.put("get", () -> new CommandLine(new RowCommand.Get()));
         all.put("put", () -> new CommandLine(new RowCommand.Put()));
+        all.put("update", () -> new CommandLine(new RowCommand.Update()));
         all.put("delete", () -> new CommandLine(new RowCommand.Delete()));
         all.put("scan", () -> new CommandLine(new ScanCommand()));
         all.put("count", () -> new CommandLine(new CountCommand()));

@@ -16,7 +16,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code get}, {@code put} and {@code delete}: JSON transactions of one step. */
+/** {@code get}, {@code put}, {@code update} and {@code delete}: JSON transactions of one step. */
 abstract class RowCommand extends ClientCommand {
     @Parameters(index = "0", paramLabel = "TABLE")
     String tableName = "";
@@ -63,6 +63,15 @@ abstract class RowCommand extends ClientCommand {
         // Checked here, so that a complaint names the argument and not a place in JSON that the user never saw.
         ValueJson.readColumns(object, table);
         step.set(field, object.node());
+        if (field.equals("set") && object.node() instanceof ObjectNode changes) {
+            step.set("key", changes.deepCopy().retain(table.definition().key()));
+            changes.remove(table.definition().key());
+        }
+    }
+
+    int reportWritten(Transactions.Answered answer, @Nullable String old) {
+        String written = "written at version " + answer.result().version();
+        return report(answer.json(), old == null ? written : written + ", replacing\n" + old);
     }
 
     /** The row before the step, under its header; null if there was none. */
@@ -110,9 +119,34 @@ abstract class RowCommand extends ClientCommand {
         int run(Twinlog db) {
             step.put("lease", lease).put("ttlMs", ttlMs);
             Transactions.Answered answer = send(db, insert ? "insert" : "put", "row", false);
+            return reportWritten(answer, oldRow(answer.result()));
+        }
+    }
+
+    @Command(
+            description =
+                    "Change some columns of the row with this key, and keep the rest. The exit code is 3 if there is none.")
+    static final class Update extends RowCommand {
+        @Option(names = "--upsert", description = "Make the row if there is none.")
+        boolean upsert;
+
+        @Option(
+                names = "--ttl-ms",
+                paramLabel = "N",
+                description = "The row goes after this long. Default: as it would have.")
+        @Nullable
+        Long ttlMs;
+
+        @Override
+        int run(Twinlog db) {
+            step.put("ttlMs", ttlMs);
+            Transactions.Answered answer = send(db, upsert ? "upsert" : "update", "set", false);
             String old = oldRow(answer.result());
-            String written = "written at version " + answer.result().version();
-            return report(answer.json(), old == null ? written : written + ", replacing\n" + old);
+            if (old == null && !upsert) {
+                report(answer.json(), "no such row");
+                return ExitCodes.NOT_MET;
+            }
+            return reportWritten(answer, old);
         }
     }
 

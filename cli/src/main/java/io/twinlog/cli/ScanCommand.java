@@ -1,6 +1,7 @@
 package io.twinlog.cli;
 
 import io.twinlog.client.Row;
+import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
@@ -22,14 +23,18 @@ final class ScanCommand extends RangeCommand {
     @Option(names = "--limit", paramLabel = "N", description = "Stop after this many rows. Default: all.")
     long limit = Long.MAX_VALUE;
 
+    @Option(names = "--descending", description = "Begin with the highest row.")
+    boolean descending;
+
     @Override
     int run(Twinlog db) throws IOException {
         if (limit < 1) {
             throw ErrorCode.BAD_REQUEST.failure("--limit must be at least 1");
         }
         Table table = db.tables().schema().table(tableName);
+        Scan scan = descending ? scanOf(table).descending() : scanOf(table);
         Iterator<Row> rows = reads(db)
-                .list(scanOf(table).limit((int) Math.min(limit, Limits.SCAN_ROWS)))
+                .list(scan.limit((int) Math.min(limit, Limits.SCAN_ROWS)))
                 .limit(limit)
                 .iterator();
         TextTable text = new TextTable(TextValues.columnNames(table));

@@ -377,4 +377,29 @@ class ClientCommandsTest {
                     .contains("--tls-ca");
         }
     }
+
+    @Test
+    void rowsAreUpdatedAndThenFoundByAnyColumn() {
+        twinlog("table create asked --storage disk --key id:string --column owner:string,n:int64")
+                .ok();
+        List.of("id=a1 owner=x=y n=1", "id=a2 n=2", "id=b1 owner=z n=3")
+                .forEach(row -> twinlog("put asked " + row).ok());
+
+        twinlog("update asked n=5 id=a1").ok();
+        twinlog("update asked id=c1 n=5").failed(3);
+        twinlog("update asked id=a1 n=6 --expect n=1").failed(3);
+        assertThat(twinlog("update asked n=5").failed(2)).contains("needs column id");
+
+        assertThat(json(twinlog("scan asked --json --where n>=5").ok()))
+                .isEqualTo(json("{\"id\": \"a1\", \"owner\": \"x=y\", \"n\": 5}"));
+        assertThat(twinlog("scan asked --starts-with id=a --descending").ok())
+                .containsSubsequence("a2", "a1")
+                .doesNotContain("b1");
+        for (String test : List.of("owner^=x=", "{\"owner\":null}", "n<3", "n>2 --where n!=5")) {
+            assertThat(twinlog("count asked --where " + test).ok()).as(test).isEqualTo("1\n");
+        }
+        assertThat(twinlog("scan asked --where n").failed(2)).contains("expected a test");
+        assertThat(twinlog("scan asked --where n=x").failed(2)).contains("int64");
+        twinlog("table drop asked").ok();
+    }
 }

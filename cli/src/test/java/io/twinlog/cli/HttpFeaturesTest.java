@@ -285,4 +285,31 @@ class HttpFeaturesTest {
         keyed("n1", "cut").send("PUT", "/v1/tables/cut", whole.substring(0, 20)).refused(400, "bad_request");
         keyed("n1", "cut").send("PUT", "/v1/tables/cut", whole).ok();
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"memory", "disk"})
+    void aFilteredScanGoesOnPastAnEmptyPageAndACountDecidesABranch(String storage) {
+        String table = create("asked", storage);
+        http.tx(IntStream.range(0, 1500)
+                        .mapToObj(id ->
+                                step("put", table, "'quiet': true, 'row': {'id': %d, 'old': 'v%d.'}".formatted(id, id)))
+                        .collect(Collectors.joining(",")))
+                .ok();
+        String scan = "'descending': true, 'limit': 1, 'where': {'startsWith': [{'column': 'old'}, 'v7.']}";
+
+        JsonNode first = http.tx(step("scan", table, scan)).ok().at("/results/0");
+        JsonNode second = http.tx(step("scan", table, scan + ", 'after': " + first.get("next")))
+                .ok()
+                .at("/results/0");
+
+        assertThat(first.get("rows")).isEmpty();
+        assertThat(second).isEqualTo(json("{\"rows\": [{\"id\": 7, \"old\": \"v7.\"}], \"more\": false}"));
+        String quota = step("count", table, "'name': 'n', 'where': {'lt': [{'column': 'id'}, %d]}") + """
+                , {"op": "if", "condition": {"ge": [{"count": "n"}, 5]}, "then": [{"op": "abort", "reason": "full"}]}""";
+        http.tx(quota.formatted(4)).ok();
+        http.tx(quota.formatted(5)).refused(409, "aborted");
+        assertThat(http.tx(step("get", table, "'key': {'id': {'column': 'id'}}"))
+                        .refused(400, "bad_request"))
+                .contains("where");
+    }
 }

@@ -1,6 +1,7 @@
 package io.twinlog.client;
 
 import io.twinlog.protocol.program.Condition;
+import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Step;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,11 @@ public final class RangeStep {
     /** The step found at least one row. */
     public Condition found() {
         return new Condition.Found(number, builder);
+    }
+
+    /** How many rows it found, for a later step's condition or value. */
+    public Expression count() {
+        return new Expression.CountOf(new Condition.Found(number, builder));
     }
 
     boolean isQuiet() {

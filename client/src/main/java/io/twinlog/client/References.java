@@ -31,7 +31,14 @@ final class References {
             check(row.expect() == null ? Map.of() : row.expect());
             check(row.lease(), 1);
         } else if (step instanceof Step.Scan scan) {
-            List.of(scan.prefix(), scan.from(), scan.to(), scan.after()).forEach(this::check);
+            List.of(
+                            scan.prefix(),
+                            scan.from(),
+                            scan.to(),
+                            scan.after(),
+                            scan.selection().startsWith())
+                    .forEach(this::check);
+            check(scan.selection().where(), 1);
         } else if (step instanceof Step.Count count) {
             check(count.scan());
         } else if (step instanceof Step.DeletePrefix delete) {
@@ -54,6 +61,8 @@ final class References {
             return;
         } else if (expression instanceof Expression.ColumnOf column) {
             requireOwn(column.builder());
+        } else if (expression instanceof Expression.CountOf count) {
+            requireOwn(count.rows().builder());
         } else if (expression instanceof Expression.Sum sum) {
             check(sum.left(), depth + 1);
             check(sum.right(), depth + 1);
@@ -63,8 +72,8 @@ final class References {
         }
     }
 
-    private void check(Condition condition, int depth) {
-        if (isPastLimits(depth)) {
+    private void check(@Nullable Condition condition, int depth) {
+        if (condition == null || isPastLimits(depth)) {
             return;
         } else if (condition instanceof Condition.Found found) {
             requireOwn(found.builder());

@@ -93,7 +93,12 @@ public final class Result {
             List<Row> rows = found.rows().stream()
                     .map(row -> toRow(found.tableId(), row))
                     .toList();
-            return new Page(rows, found.more(), version());
+            byte[] last = found.last();
+            return new Page(
+                    rows,
+                    found.more(),
+                    version(),
+                    last == null ? null : scan -> scan.after(this, found.tableId(), last));
         }
         return new Page(List.of(), false, version());
     }

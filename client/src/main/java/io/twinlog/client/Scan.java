@@ -8,6 +8,8 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
+import io.twinlog.protocol.program.Condition;
+import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import java.nio.charset.StandardCharsets;
@@ -32,6 +34,7 @@ public record Scan(
         Columns to,
         Columns after,
         int limit,
+        Step.Selection selection,
         @Nullable Origin origin) {
     /**
      * Where the earlier pages came from. A page from anywhere else, or in another order, would skip rows or join those of two tables.
@@ -115,31 +118,84 @@ public record Scan(
 
     /** The whole table, a thousand rows a page. */
     public static Scan of(String table) {
-        return new Scan(table, null, Columns.NONE, Columns.NONE, Columns.NONE, Columns.NONE, DEFAULT_LIMIT, null);
+        return new Scan(
+                table,
+                null,
+                Columns.NONE,
+                Columns.NONE,
+                Columns.NONE,
+                Columns.NONE,
+                DEFAULT_LIMIT,
+                Step.Selection.NONE,
+                null);
     }
 
     public Scan index(String name) {
-        return new Scan(table, name, prefix, from, to, after, limit, origin);
+        return new Scan(table, name, prefix, from, to, after, limit, selection, origin);
     }
 
     /** Keeps only the rows whose leading columns have these values. */
     public Scan prefix(Columns columns) {
-        return new Scan(table, index, columns, from, to, after, limit, origin);
+        return new Scan(table, index, columns, from, to, after, limit, selection, origin);
     }
 
     /** Keeps only the rows at or above these values. */
     public Scan from(Columns columns) {
-        return new Scan(table, index, prefix, columns, to, after, limit, origin);
+        return new Scan(table, index, prefix, columns, to, after, limit, selection, origin);
     }
 
     /** Keeps only the rows below these values. */
     public Scan to(Columns columns) {
-        return new Scan(table, index, prefix, from, columns, after, limit, origin);
+        return new Scan(table, index, prefix, from, columns, after, limit, selection, origin);
+    }
+
+    /** Goes from the highest row to the lowest. {@link #from} is still the lower bound, and {@link #to} the upper. */
+    public Scan descending() {
+        return with(new Step.Selection(true, selection.startsWith(), selection.where()));
+    }
+
+    /** Keeps only the rows in which the column that follows the {@link #prefix} begins with this string, or these bytes. */
+    public Scan startsWith(Columns column) {
+        return with(new Step.Selection(selection.descending(), column.values(), selection.where()));
+    }
+
+    /**
+     * Keeps only the rows that pass this test of their {@link Expression.RowColumn}s, and any earlier test. A page tests a bounded
+     * number of rows, so it may be short or empty although there are more.
+     */
+    public Scan where(Condition test) {
+        List<Condition> tests = new ArrayList<>();
+        if (selection.where() != null) {
+            tests.addAll(
+                    selection.where() instanceof Condition.All all ? all.conditions() : List.of(selection.where()));
+        }
+        tests.add(test);
+        return with(new Step.Selection(
+                selection.descending(), selection.startsWith(), new Condition.All(List.copyOf(tests))));
+    }
+
+    /** A test that each of these columns, which may be any, stands in the relation to its value. */
+    public Scan where(Condition.Relation relation, Columns columns) {
+        Scan tested = this;
+        for (Map.Entry<String, Expression> column : columns.values().entrySet()) {
+            tested = tested.where(
+                    new Condition.Compare(new Expression.RowColumn(column.getKey()), relation, column.getValue()));
+        }
+        return tested;
+    }
+
+    /** A test that these columns have these values. */
+    public Scan where(Columns columns) {
+        return where(Condition.Relation.EQ, columns);
+    }
+
+    private Scan with(Step.Selection changed) {
+        return new Scan(table, index, prefix, from, to, after, limit, changed, origin);
     }
 
     /** The most rows in one page. */
     public Scan limit(int rows) {
-        return new Scan(table, index, prefix, from, to, after, rows, origin);
+        return new Scan(table, index, prefix, from, to, after, rows, selection, origin);
     }
 
     /** Continues after the last row of an earlier page. */
@@ -163,14 +219,14 @@ public record Scan(
         for (String column : ordering) {
             position = position.and(column, of.valueAt(values, of.slotOf(column)));
         }
-        return new Scan(table, index, prefix, from, to, position, limit, last.origin(index, epoch));
+        return new Scan(table, index, prefix, from, to, position, limit, selection, last.origin(index, epoch));
     }
 
     Scan withOrigin(Origin required) {
-        return new Scan(table, index, prefix, from, to, after, limit, required);
+        return new Scan(table, index, prefix, from, to, after, limit, selection, required);
     }
 
-    /** Continues after a page of a count. */
+    /** Continues after a page of a count, or one with a filter. */
     Scan after(Result page, int tableId, byte[] last) {
         Table of = page.tableAsServed(tableId);
         Columns position = Columns.NONE;
@@ -178,11 +234,20 @@ public record Scan(
                 TwinlogException.translating(() -> of.positionOf(index, last)).entrySet()) {
             position = position.and(column.getKey(), column.getValue());
         }
-        return new Scan(table, index, prefix, from, to, position, limit, page.originOf(tableId, index));
+        return new Scan(table, index, prefix, from, to, position, limit, selection, page.originOf(tableId, index));
     }
 
     Step.Scan toStep(boolean quiet) {
         return new Step.Scan(
-                table, index, prefix.values(), from.values(), to.values(), after.values(), limit, quiet, origin);
+                table,
+                index,
+                prefix.values(),
+                from.values(),
+                to.values(),
+                after.values(),
+                limit,
+                quiet,
+                selection,
+                origin);
     }
 }

@@ -182,13 +182,17 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
         } else if (step instanceof StepResult.Rows page) {
             List<StoredRow> rows =
                     page.rows().stream().map(row -> withoutDropped(row, table)).toList();
-            return new StepResult.Rows(page.step(), page.tableId(), rows, page.more());
-        } else if (step instanceof StepResult.Tally tally
-                && tally.last() != null
-                && (bitsOf(droppedSlots(table)) & indexedThen) != 0) {
-            return new StepResult.Tally(tally.step(), tally.tableId(), tally.count(), keyOf(tally.last(), table));
+            return new StepResult.Rows(
+                    page.step(), page.tableId(), rows, page.more(), withoutDropped(page.last(), table, indexedThen));
+        } else if (step instanceof StepResult.Tally tally) {
+            return new StepResult.Tally(
+                    tally.step(), tally.tableId(), tally.count(), withoutDropped(tally.last(), table, indexedThen));
         }
         return step;
+    }
+
+    private static byte @Nullable [] withoutDropped(byte @Nullable [] last, Table table, long indexedThen) {
+        return last != null && (bitsOf(droppedSlots(table)) & indexedThen) != 0 ? keyOf(last, table) : last;
     }
 
     /** A count ends at a row's key, or at an index's entry, which has the indexed values before that key. */
@@ -210,7 +214,8 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
 
     private static boolean showsRows(StepResult step) {
         return (step instanceof StepResult.OneRow one && one.row() != null)
-                || (step instanceof StepResult.Rows page && !page.rows().isEmpty())
+                || (step instanceof StepResult.Rows page
+                        && (page.more() || !page.rows().isEmpty()))
                 || (step instanceof StepResult.Tally tally && tally.last() != null);
     }
 

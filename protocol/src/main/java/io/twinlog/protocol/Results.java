@@ -12,6 +12,9 @@ public final class Results {
     private static final int COUNT = 3;
     private static final int TALLY = 4;
 
+    /** After a page's rows, in place of the flag that there are more. */
+    private static final int MORE_AFTER_POSITION = 2;
+
     private Results() {}
 
     public static void writeNoRow(ByteSink out, int step, int tableId) {
@@ -51,6 +54,14 @@ public final class Results {
         out.writeBoolean(more);
     }
 
+    /** Follows the end of a filtered page. */
+    public static void addPosition(ByteSink out, byte @Nullable [] last) {
+        if (last != null) {
+            out.truncate(out.size() - 1);
+            out.writeByte(MORE_AFTER_POSITION).writeBytes(last);
+        }
+    }
+
     public static void writeCount(ByteSink out, int step, long count) {
         out.writeVarLong(step).writeByte(COUNT).writeVarLong(count);
     }
@@ -72,6 +83,7 @@ public final class Results {
             writeNoRow(out, none.step(), none.tableId());
         } else if (result instanceof StepResult.Rows page) {
             writeRows(out, page.step(), page.tableId(), page.rows(), page.more());
+            addPosition(out, page.last());
         } else if (result instanceof StepResult.Tally tally) {
             writeTally(out, tally.step(), tally.tableId(), tally.count(), tally.last());
         } else {
@@ -88,8 +100,7 @@ public final class Results {
                     switch (kind) {
                         case NO_ROW -> new StepResult.OneRow(step, in.readVarInt(), null);
                         case ROW -> new StepResult.OneRow(step, in.readVarInt(), readRow(in));
-                        case ROWS ->
-                            new StepResult.Rows(step, in.readVarInt(), in.readList(Results::readRow), in.readBoolean());
+                        case ROWS -> readRows(step, in);
                         case COUNT -> new StepResult.Count(step, in.readVarLong());
                         case TALLY ->
                             new StepResult.Tally(
@@ -98,6 +109,13 @@ public final class Results {
                     });
         }
         return steps;
+    }
+
+    private static StepResult readRows(int step, ByteSource in) {
+        int tableId = in.readVarInt();
+        List<StoredRow> rows = in.readList(Results::readRow);
+        int more = in.readByte();
+        return new StepResult.Rows(step, tableId, rows, more != 0, more == MORE_AFTER_POSITION ? in.readBytes() : null);
     }
 
     private static StoredRow readRow(ByteSource in) {

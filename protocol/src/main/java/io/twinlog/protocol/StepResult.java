@@ -11,7 +11,13 @@ public sealed interface StepResult {
     /** The row before the step, or null. */
     record OneRow(int step, int tableId, @Nullable StoredRow row) implements StepResult {}
 
-    record Rows(int step, int tableId, List<StoredRow> rows, boolean more) implements StepResult {}
+    /** @param last as in a {@link Tally}, of the last row that a filter has tested. Null if there is no filter, or no more */
+    record Rows(int step, int tableId, List<StoredRow> rows, boolean more, byte @Nullable [] last)
+            implements StepResult {
+        public Rows(int step, int tableId, List<StoredRow> rows, boolean more) {
+            this(step, tableId, rows, more, null);
+        }
+    }
 
     /** How many rows a delete by prefix removed. */
     record Count(int step, long count) implements StepResult {}

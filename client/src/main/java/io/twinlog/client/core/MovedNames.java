@@ -46,7 +46,12 @@ final class MovedNames {
         if (step instanceof Step.Row row) {
             return in(row.values()) || in(row.expect());
         } else if (step instanceof Step.Scan scan) {
-            return in(scan.prefix()) || in(scan.from()) || in(scan.to()) || in(scan.after());
+            return in(scan.prefix())
+                    || in(scan.from())
+                    || in(scan.to())
+                    || in(scan.after())
+                    || in(scan.selection().startsWith())
+                    || in(scan.selection().where());
         } else if (step instanceof Step.Count count) {
             return in(count.scan());
         }
@@ -59,7 +64,7 @@ final class MovedNames {
                         .anyMatch(column -> names.contains(column.getKey()) || in(column.getValue()));
     }
 
-    private boolean in(Condition condition) {
+    private boolean in(@Nullable Condition condition) {
         if (condition instanceof Condition.Compare compare) {
             return in(compare.left()) || in(compare.right());
         } else if (condition instanceof Condition.All all) {
@@ -71,7 +76,9 @@ final class MovedNames {
     }
 
     private boolean in(Expression expression) {
-        if (expression instanceof Expression.Sum sum) {
+        if (expression instanceof Expression.RowColumn column) {
+            return names.contains(column.column());
+        } else if (expression instanceof Expression.Sum sum) {
             return in(sum.left()) || in(sum.right());
         } else if (expression instanceof Expression.Concat concat) {
             return in(concat.left()) || in(concat.right());

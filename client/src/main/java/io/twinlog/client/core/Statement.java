@@ -16,6 +16,7 @@ public final class Statement {
     /** The steps after its last check, by their numbers. Only they have results. */
     private final List<Step> answering;
 
+    private final ProgramEncoder.Needs needs;
     private final int bytes;
     private final int steps;
     private final boolean mayWrite;
@@ -35,7 +36,8 @@ public final class Statement {
         this.hasHandles = hasHandles;
         this.program = program;
         this.inline = new Command.ProgramRef(0, program);
-        this.bytes = ProgramEncoder.encode(program).length;
+        this.needs = ProgramEncoder.needsOf(program);
+        this.bytes = needs.bytes();
         List<Step> all = program.allSteps();
         int first = all.size();
         while (first > 0 && !(all.get(first - 1) instanceof Step.Check)) {
@@ -79,6 +81,11 @@ public final class Statement {
 
     public int bytes() {
         return bytes;
+    }
+
+    /** The lowest that has all of its program. */
+    public int protocolVersion() {
+        return needs.version();
     }
 
     public boolean mayWrite() {

@@ -5,6 +5,7 @@ import io.twinlog.core.memory.KeyedHash;
 import io.twinlog.core.memory.MemoryStore;
 import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.memory.TableAccess;
+import io.twinlog.core.port.Store;
 import io.twinlog.core.state.DiskKeys;
 import io.twinlog.core.state.PublishedRows;
 import io.twinlog.core.state.Writes;
@@ -364,17 +365,20 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                 int tableId,
                 byte[] from,
                 byte @Nullable [] to,
+                boolean descending,
                 int rows,
                 @Nullable Fetched fetched,
                 List<Wanted> missed,
                 IntConsumer onDeleted) {
-            RowChanges.Source cached = PrefixCache.isPrefix(from, to) ? prefixes.get(access, tableId, from) : null;
+            RowChanges.Source cached =
+                    !descending && PrefixCache.isPrefix(from, to) ? prefixes.get(access, tableId, from) : null;
             if (cached != null) {
                 return cached;
             }
             byte[] start = DiskKeys.row(tableId, from);
             byte[] end = to == null ? DiskKeys.tableStart(tableId + 1) : DiskKeys.row(tableId, to);
-            RowChanges.Cursor changes = recent.between(access, start, end);
+            Wanted first = descending ? new Wanted(end, start, rows) : new Wanted(start, end, rows);
+            RowChanges.Cursor changes = recent.between(access, start, end, descending);
             RowChanges.Cursor counted = after -> {
                 RowChanges.Change next = changes.after(after);
                 if (next != null && next.value() == null) {
@@ -383,8 +387,9 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                 return next;
             };
             return consumer -> RowChanges.scan(
-                    stored -> scanFetched(new Wanted(start, end, rows), end, fetched, missed, stored),
+                    stored -> scanFetched(first, descending ? start : end, fetched, missed, stored),
                     counted,
+                    descending,
                     row -> consumer.test(new StoredRow(DiskKeys.keyOf(row.key()), row.value())));
         }
 
@@ -410,7 +415,8 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                 }
                 // Recent deletes can hide whole pages, so each further page is larger.
                 int rows = Math.min(Limits.SCAN_ROWS, Math.max(wanted.rows(), 8) * 4);
-                wanted = new Wanted(Keys.successor(found.page().rows().getLast().key()), end, rows);
+                byte[] last = found.page().rows().getLast().key();
+                wanted = new Wanted(Store.descends(first.from(), end) ? last : Keys.successor(last), end, rows);
             }
         }
     }

@@ -3,6 +3,7 @@ package io.twinlog.core.disk;
 import io.twinlog.core.memory.MemoryStore;
 import io.twinlog.core.memory.MemoryTable;
 import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.memory.RowVisitor;
 import io.twinlog.core.memory.TableAccess;
 import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSink;
@@ -143,16 +144,23 @@ final class RecentWrites {
     }
 
     RowChanges.Cursor between(TableAccess access, byte[] from, byte[] to) {
+        return between(access, from, to, false);
+    }
+
+    RowChanges.Cursor between(TableAccess access, byte[] from, byte[] to, boolean descending) {
         return after -> {
             RowChanges.@Nullable Change[] next = new RowChanges.Change[1];
-            var _ = access.scan(rows, from, to, after, false, (row, keyLength, length) -> {
+            RowVisitor first = (row, keyLength, length) -> {
                 next[0] = new RowChanges.Change(
                         Arrays.copyOf(row, keyLength),
                         length == Long.BYTES
                                 ? null
                                 : Arrays.copyOfRange(row, keyLength + Long.BYTES, keyLength + length));
                 return false;
-            });
+            };
+            var _ = descending
+                    ? access.scanDescending(rows, from, after == null ? to : after, first)
+                    : access.scan(rows, from, to, after, false, first);
             return next[0];
         };
     }

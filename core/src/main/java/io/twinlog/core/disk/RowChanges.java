@@ -31,6 +31,12 @@ public final class RowChanges {
      * @param changes those within the source's range
      */
     public static boolean scan(Source source, Cursor changes, Predicate<StoredRow> consumer) {
+        return scan(source, changes, false, consumer);
+    }
+
+    /** @param descending whether the source and the cursor both go from the highest key down */
+    public static boolean scan(Source source, Cursor changes, boolean descending, Predicate<StoredRow> consumer) {
+        int direction = descending ? -1 : 1;
         var merge = new Predicate<StoredRow>() {
             @Nullable
             Change change = changes.after(null);
@@ -38,7 +44,7 @@ public final class RowChanges {
             @Override
             public boolean test(StoredRow row) {
                 boolean replaced = false;
-                while (change != null && Arrays.compareUnsigned(change.key(), row.key()) <= 0) {
+                while (change != null && direction * Arrays.compareUnsigned(change.key(), row.key()) <= 0) {
                     replaced = Arrays.equals(change.key(), row.key());
                     if (!emitChange()) {
                         return false;

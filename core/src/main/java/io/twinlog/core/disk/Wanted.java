@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Something that must come from the table store: one row if {@code to} is null, otherwise the start of a range. The
- * keys are the store's.
+ * keys are the store's, and a range descends as in {@link io.twinlog.core.port.Store#scan}.
  */
 public record Wanted(byte[] from, byte @Nullable [] to, int rows) {
     static final Comparator<Wanted> BY_KEYS = Comparator.comparing(Wanted::from, Arrays::compareUnsigned)

@@ -206,6 +206,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         long now = clock.nowNanos();
         applier.backlog().poll(now, isLogAwaited());
         roles.poll();
+        memory().setFeatureLevel(logs.featureLevel());
         long wait = Math.min(fetcher.poll(now), watchStarts.poll(now));
 
         if (roles.current() instanceof Role.Leading(Registrar _, LockManager manager)) {

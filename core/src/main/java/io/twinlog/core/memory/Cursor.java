@@ -135,8 +135,17 @@ final class Cursor {
      * Returns false if that is the last leaf.
      */
     static boolean copyHighFence(long root, byte[] key, int length, ByteSink fence) {
+        return copyFence(root, key, length, true, fence);
+    }
+
+    /** The same for the lowest key that belongs to this leaf. Returns false if it is the first. */
+    static boolean copyLowFence(long root, byte[] key, int length, ByteSink fence) {
+        return copyFence(root, key, length, false, fence);
+    }
+
+    private static boolean copyFence(long root, byte[] key, int length, boolean high, ByteSink fence) {
         for (int turns = 0; ; turns++) {
-            int outcome = tryCopyHighFence(root, key, length, fence);
+            int outcome = tryCopyFence(root, key, length, high, fence);
             if (outcome != STALE) {
                 return fence.size() > 0;
             }
@@ -144,14 +153,14 @@ final class Cursor {
         }
     }
 
-    private static int tryCopyHighFence(long root, byte[] key, int length, ByteSink fence) {
+    private static int tryCopyFence(long root, byte[] key, int length, boolean high, ByteSink fence) {
         fence.truncate(0);
         long node = root;
         long nodeSeen = Latch.read(TreeNode.latch(node));
         while (!Latch.isChanging(nodeSeen) && TreeNode.isInner(node)) {
             int index = TreeNode.childIndex(node, key, 0, length);
-            if (index < TreeNode.count(node)) {
-                long separator = TreeNode.separator(node, index);
+            if (high ? index < TreeNode.count(node) : index > 0) {
+                long separator = TreeNode.separator(node, high ? index : index - 1);
                 int fenceLength = Block.keyLength(separator);
                 fence.truncate(0);
                 fence.reserve(fenceLength);

@@ -33,6 +33,7 @@ final class RowScanner {
     private ByteSink nextFence = new ByteSink();
     private long[] sorted = new long[2 * Bucket.CELLS];
     private byte[] row = new byte[FIRST_ROW_BYTES];
+    private byte @Nullable [] padded;
     private int window;
     private int use;
 
@@ -105,6 +106,53 @@ final class RowScanner {
                 return ENDED;
             }
         }
+    }
+
+    /** Visits the rows of one hash below {@code to}, down to {@code from}. */
+    int scanDescending(MemoryTable table, byte[] from, byte[] to, RowVisitor visitor) {
+        owner = table.owner;
+        int hash = table.hash(from, 0, from.length);
+        byte[] key = to;
+        for (boolean first = true; ; first = false) {
+            if (!cursor.open(table, hash, key, 0, key.length, Cursor.RANGE | Cursor.READ)) {
+                return BUSY;
+            }
+            long root = cursor.root;
+            long place = cursor.place;
+            if (place == 0) {
+                return ENDED;
+            } else if (Block.kind(place) == Block.ROW) {
+                boolean within = KeyOrder.compare(from, 0, from.length, place) <= 0
+                        && KeyOrder.compare(to, 0, to.length, place) > 0;
+                return !within || visit(place, visitor) ? ENDED : STOPPED;
+            }
+            int found = cursor.searchLeaf(key, 0, key.length);
+            for (int i = (first ? TreeNode.countBelow(found) : TreeNode.countUpTo(found)) - 1; i >= 0; i--) {
+                if (KeyOrder.compare(from, 0, from.length, TreeNode.row(place, i)) > 0) {
+                    return ENDED;
+                } else if (!visit(TreeNode.row(place, i), visitor)) {
+                    return STOPPED;
+                }
+            }
+            if (root == 0
+                    || !Cursor.copyLowFence(root, key, key.length, fence)
+                    || Arrays.compareUnsigned(fence.array(), 0, fence.size(), from, 0, from.length) <= 0) {
+                return ENDED;
+            }
+            key = highestKeyBelow(fence);
+        }
+    }
+
+    private byte[] highestKeyBelow(ByteSink bound) {
+        int last = bound.size() - 1;
+        if (bound.array()[last] == 0) {
+            return bound.copy(0, last);
+        }
+        padded = padded != null ? padded : new byte[Block.MAX_KEY_LENGTH];
+        System.arraycopy(bound.array(), 0, padded, 0, bound.size());
+        Arrays.fill(padded, bound.size(), padded.length, (byte) 0xFF);
+        padded[last]--;
+        return padded;
     }
 
     private static boolean isBelow(byte[] key, int length, byte[] bound, int shared) {

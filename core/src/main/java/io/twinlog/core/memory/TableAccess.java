@@ -237,16 +237,31 @@ public final class TableAccess implements AutoCloseable {
             byte @Nullable [] after,
             boolean forWrite,
             RowVisitor visitor) {
+        RowScanner scanner = beginScan(table);
+        try {
+            return scanner.scan(table, from, to, after, forWrite, visitor);
+        } finally {
+            runningScans--;
+        }
+    }
+
+    /** Reads the same rows from the highest down. In a hashed table, both bounds have the same first column. */
+    public int scanDescending(MemoryTable table, byte[] from, byte[] to, RowVisitor visitor) {
+        RowScanner scanner = beginScan(table);
+        try {
+            return scanner.scanDescending(table, from, to, visitor);
+        } finally {
+            runningScans--;
+        }
+    }
+
+    private RowScanner beginScan(MemoryTable table) {
         checkReadable(table);
         if (runningScans == scanners.length) {
             scanners = Arrays.copyOf(scanners, runningScans + 1);
             scanners[runningScans] = new RowScanner(cursor);
         }
-        try {
-            return scanners[runningScans++].scan(table, from, to, after, forWrite, visitor);
-        } finally {
-            runningScans--;
-        }
+        return scanners[runningScans++];
     }
 
     /**

@@ -1,6 +1,7 @@
 package io.twinlog.core.port;
 
 import io.twinlog.protocol.StoredRow;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -27,7 +28,14 @@ public interface Store {
         get(keys, done);
     }
 
-    /** Rows from {@code from} up to but not including {@code to}. Ends after the row that reaches either maximum. */
+    static boolean descends(byte[] from, byte[] to) {
+        return Arrays.compareUnsigned(from, to) > 0;
+    }
+
+    /**
+     * Rows from {@code from} towards {@code to}, in descending order if that is lower. The lower bound is included, and the
+     * higher is not. Ends after the row that reaches either maximum.
+     */
     void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> done);
 
     /** Like {@link #scan}, but it gives nothing if it would take long, as it does where many rows were deleted. */

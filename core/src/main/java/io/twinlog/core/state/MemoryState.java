@@ -48,7 +48,7 @@ public final class MemoryState {
         diskRows.restartAt(gate.shut(), 0);
     }
 
-    /** The lock manager keeps its workers told. */
+    /** The loop keeps the workers told. */
     public void setFeatureLevel(int level) {
         if (featureLevel != level) {
             featureLevel = level;

@@ -26,7 +26,9 @@ sealed interface Check {
 
     record Compare(Operand left, Condition.Relation relation, Operand right) implements Check {
         private boolean holds(Frame frame) {
-            int order = order(frame, Operand.valueOf(left, frame), Operand.valueOf(right, frame));
+            int a = Operand.valueOf(left, frame);
+            int b = Operand.valueOf(right, frame);
+            int order = order(frame, a, b);
             return switch (relation) {
                 case EQ -> order == 0;
                 case NE -> order != 0;
@@ -34,6 +36,7 @@ sealed interface Check {
                 case LE -> order <= 0;
                 case GT -> order > 0;
                 case GE -> order >= 0;
+                case STARTS_WITH -> startsWith(frame.memory.array(), a, b);
             };
         }
     }
@@ -46,6 +49,20 @@ sealed interface Check {
             return compare.holds(frame);
         }
         return check instanceof Not not ? !holds(not.inner, frame) : ((ShortCircuit) check).holds(frame);
+    }
+
+    /** The two can be compared. */
+    private static boolean startsWith(byte[] array, int a, int b) {
+        if (array[a] == Values.NULL || array[b] == Values.NULL) {
+            return false;
+        } else if (array[a] != Values.STRING && array[a] != Values.BYTES) {
+            throw ErrorCode.WRONG_TYPE.failure("startsWith takes strings or bytes, not " + Values.typeName(array[a]));
+        }
+        int aStart = Values.contentStart(array, a);
+        int bStart = Values.contentStart(array, b);
+        int bEnd = Values.end(array, b);
+        return Arrays.equals(
+                array, aStart, Math.min(Values.end(array, a), aStart + bEnd - bStart), array, bStart, bEnd);
     }
 
     /** The order of two values in the frame's memory, which is their order as keys. */

@@ -1,10 +1,12 @@
 package io.twinlog.core.transactions;
 
 import io.twinlog.core.memory.KeyedHash;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.state.AddedColumns;
 import io.twinlog.core.state.IndexedColumns;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.TableRef;
+import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Index;
@@ -21,6 +23,7 @@ import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +56,13 @@ final class Compiler {
     /** Steps from this number on cannot be referred to by what is being compiled. */
     private int visibleSteps;
 
+    /** The steps that find a number of rows. */
+    private final BitSet counting = new BitSet();
+
+    /** Null unless a filter of its rows is being compiled. */
+    private @Nullable Table filtered;
+
+    private int terms;
     private int mostSteps;
     private long schemaBytes;
 
@@ -104,6 +114,7 @@ final class Compiler {
         }
         Action action = new CheckAction(firstArgument + check.arguments(), rowTables.size());
         rowTables.clear();
+        counting.clear();
         checks++;
         firstArgument += check.arguments() + 1;
         highestArgument = -1;
@@ -258,6 +269,10 @@ final class Compiler {
     }
 
     private ScanAction scan(int number, Step.Scan step) {
+        if (!step.selection().equals(Step.Selection.NONE)) {
+            requireLevel5();
+        }
+        counting.set(number);
         Table table = schema.table(step.table());
         Index index = step.index() == null ? null : SchemaChanges.index(table, step.index());
         List<String> order = table.orderOf(step.index());
@@ -274,7 +289,9 @@ final class Compiler {
                 leading(table, order, step.prefix(), Map.of()),
                 leading(table, order, step.from(), step.prefix()),
                 leading(table, order, step.to(), step.prefix()),
-                after);
+                after,
+                startsWith(number, step, table, order),
+                step.selection().descending());
         Key start = bounds.after().length() > 0 ? after : bounds.from().length() > 0 ? bounds.from() : bounds.prefix();
         TableRef scanned = index == null ? TableRef.of(table) : TableRef.of(table, index);
         if (start.length() > 0 && !scanned.onDisk()) {
@@ -289,8 +306,48 @@ final class Compiler {
                 scanned,
                 indexed,
                 bounds,
+                filter(number, step.selection().where(), table),
                 Math.min(step.limit(), Limits.SCAN_ROWS),
                 step.quiet());
+    }
+
+    private @Nullable ColumnValue startsWith(int number, Step.Scan step, Table table, List<String> order) {
+        Map<String, Expression> given = step.selection().startsWith();
+        if (given.isEmpty()) {
+            return null;
+        }
+        String next =
+                order.stream().dropWhile(step.prefix()::containsKey).findFirst().orElse("");
+        if (given.size() > 1 || !given.containsKey(next)) {
+            throw bad(
+                    number,
+                    "startsWith takes the first of " + String.join(", ", order)
+                            + " that is not in the prefix. A filter can test any other column");
+        }
+        ColumnType type = table.columnAt(table.slotOf(next)).type();
+        if (type != ColumnType.STRING && type != ColumnType.BYTES) {
+            throw ErrorCode.WRONG_TYPE.failure(
+                    "startsWith takes strings or bytes, which column " + next + " does not hold");
+        }
+        return required(table, next, given, "a bound");
+    }
+
+    private @Nullable RowFilter filter(int number, @Nullable Condition where, Table table) {
+        if (where == null) {
+            return null;
+        }
+        filtered = table;
+        terms = 0;
+        Check check = check(where);
+        filtered = null;
+        return new RowFilter(number, check, terms, AddedColumns.of(table));
+    }
+
+    /** A node of 0.5.0 could neither run such a call after a failover, nor fetch its rows. */
+    private void requireLevel5() {
+        if (!state.hasReached(FeatureLevel.RELEASE_0_6)) {
+            throw ErrorCode.INCOMPATIBLE.failure(Step.Selection.NEEDS_LEVEL);
+        }
     }
 
     private static void checkReady(Table table, Index index) {
@@ -308,7 +365,9 @@ final class Compiler {
         if (prefix.length() > 0) {
             hint(number, TableRef.of(table), prefix, false);
         }
-        Bounds bounds = new Bounds(table, table.definition().ordered(), prefix, NO_COLUMNS, NO_COLUMNS, NO_COLUMNS);
+        Bounds bounds = new Bounds(
+                table, table.definition().ordered(), prefix, NO_COLUMNS, NO_COLUMNS, NO_COLUMNS, null, false);
+        counting.set(number);
         return new DeletePrefixAction(number, TableRef.of(table), indexesOf(table), bounds, step.quiet());
     }
 
@@ -370,6 +429,7 @@ final class Compiler {
     }
 
     private Operand operand(Expression expression) {
+        terms++;
         return switch (expression) {
             case Expression.Literal literal -> new Operand.Literal(Values.encode(List.of(literal.value())));
             case Expression.Argument(int index)
@@ -389,6 +449,21 @@ final class Compiler {
                 boolean ofOwnRow = column.step() == rowTables.size() - 1;
                 yield ofOwnRow && found.added() ? new Operand.OwnColumn(found, table.encodedDefaultAt(slot)) : found;
             }
+            case Expression.RowColumn(String name) -> {
+                if (filtered == null) {
+                    throw bad(
+                            rowTables.size() - 1,
+                            "only a filter has a row of its own; name the step that found " + name);
+                }
+                yield new Operand.ColumnOf(rowTables.size() - 1, filtered.slotOf(name), filtered.keyColumns(), false);
+            }
+            case Expression.CountOf(Condition.Found rows) -> {
+                requireLevel5();
+                if (!counting.get(earlier(rows.step()))) {
+                    throw bad(rows.step(), "it is no count, scan or delete by prefix, so it has no count");
+                }
+                yield new Operand.CountOf(rows.step());
+            }
             case Expression.Context context -> {
                 Table written = rowTables.getLast();
                 yield new Operand.Context(context, written != null && KeyedRequests.isTable(written.name()));
@@ -399,10 +474,15 @@ final class Compiler {
     }
 
     private Check check(Condition condition) {
+        terms++;
         return switch (condition) {
             case Condition.Found found -> new Check.Found(earlier(found.step()));
-            case Condition.Compare compare ->
-                new Check.Compare(operand(compare.left()), compare.relation(), operand(compare.right()));
+            case Condition.Compare compare -> {
+                if (compare.relation() == Condition.Relation.STARTS_WITH) {
+                    requireLevel5();
+                }
+                yield new Check.Compare(operand(compare.left()), compare.relation(), operand(compare.right()));
+            }
             case Condition.Not not -> new Check.Not(check(not.condition()));
             case Condition.All all -> new Check.ShortCircuit(checks(all.conditions()), false);
             case Condition.Any any -> new Check.ShortCircuit(checks(any.conditions()), true);

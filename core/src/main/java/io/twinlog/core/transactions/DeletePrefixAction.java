@@ -16,9 +16,7 @@ record DeletePrefixAction(int step, TableRef rows, Indexes indexes, Bounds bound
     public void run(Frame frame, Workspace workspace, ByteSink result) {
         workspace.noteWriteStep();
         int deleted = rows.onDisk() ? deleteOnDisk(frame, workspace) : deleteInMemory(frame, workspace);
-        if (deleted > 0) {
-            frame.foundSome(step);
-        }
+        frame.foundRows(step, deleted);
         if (!quiet) {
             Results.writeCount(result, step, deleted);
         }

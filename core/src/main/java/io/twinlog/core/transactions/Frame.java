@@ -222,9 +222,13 @@ public final class Frame implements Operation {
         return Arrays.equals(array, given, Values.end(array, given), array, actual, memory.size());
     }
 
-    /** Notes that a step found rows, when later steps cannot refer to those. */
-    void foundSome(int step) {
-        shared.rowValues[step] = NULL;
+    /** Notes how many rows a step found, when later steps cannot refer to those. */
+    void foundRows(int step, int count) {
+        shared.rowValues[step] = count == 0 ? NOT_FOUND : count;
+    }
+
+    int countOf(int step) {
+        return hasFound(step) ? shared.rowValues[step] : 0;
     }
 
     boolean hasFound(int step) {

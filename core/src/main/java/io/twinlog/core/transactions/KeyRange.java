@@ -12,11 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param inHashOrder the whole of a table that is not ordered
  * @param after where a scan in hash order goes on; an ordered one just starts higher
  */
-public record KeyRange(byte[] from, byte @Nullable [] to, boolean inHashOrder, byte @Nullable [] after) {
+public record KeyRange(
+        byte[] from, byte @Nullable [] to, boolean inHashOrder, byte @Nullable [] after, boolean descending) {
     private static final byte[] START = {};
 
     static KeyRange ordered(byte[] from, byte @Nullable [] to) {
-        return new KeyRange(from, to, false, null);
+        return new KeyRange(from, to, false, null, false);
     }
 
     static KeyRange prefix(byte[] columns) {
@@ -25,7 +26,7 @@ public record KeyRange(byte[] from, byte @Nullable [] to, boolean inHashOrder, b
 
     static KeyRange whole(Table table, byte @Nullable [] after) {
         if (!table.definition().ordered()) {
-            return new KeyRange(START, null, true, after);
+            return new KeyRange(START, null, true, after, false);
         }
         return ordered(after == null ? START : Keys.successor(after), null);
     }

@@ -200,13 +200,18 @@ public final class LockingWorkspace extends WritingWorkspace {
         own = to == null ? own.tailMap(range.from(), true) : own.subMap(range.from(), true, to, false);
         boolean complete = range.inHashOrder()
                 ? scanInHashOrder(table, own, source(table, range, rows, forWrite), notingEnd)
-                : RowChanges.scan(source(table, range, rows, forWrite), changesIn(own), notingEnd);
+                : RowChanges.scan(
+                        source(table, range, rows, forWrite),
+                        changesIn(range.descending() ? own.descendingMap() : own),
+                        range.descending(),
+                        notingEnd);
         if (complete || range.inHashOrder()) {
             lock(table, Span.range(range.from(), to), forWrite);
         } else if (!refused.isEmpty()) {
+            byte[] end = refused.getFirst().key();
             lock(
                     table,
-                    Span.range(range.from(), Keys.successor(refused.getFirst().key())),
+                    range.descending() ? Span.range(end, to) : Span.range(range.from(), Keys.successor(end)),
                     forWrite);
         }
     }

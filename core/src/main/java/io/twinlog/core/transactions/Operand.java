@@ -66,6 +66,13 @@ sealed interface Operand {
         }
     }
 
+    record CountOf(int step) implements Operand {
+        @Override
+        public int evaluate(Frame frame) {
+            return frame.addNumber(Values.INT64, frame.countOf(step));
+        }
+    }
+
     /** The moment at which a time to live that starts now runs out, or null for none. */
     record Expiry(Operand ttlMs) implements Operand {
         @Override

@@ -35,7 +35,9 @@ final class ProgramWeight {
     }
 
     private static long of(Step.Scan scan) {
-        return 3 * of(scan.prefix()) + of(scan.from()) + of(scan.to()) + of(scan.after());
+        Step.Selection selection = scan.selection();
+        long bounds = 3 * of(scan.prefix()) + of(scan.from()) + of(scan.to()) + of(scan.after());
+        return bounds + of(selection.startsWith()) + (selection.where() == null ? 0 : of(selection.where()));
     }
 
     private static long of(Map<String, Expression> columns) {
@@ -55,6 +57,7 @@ final class ProgramWeight {
                     case Expression.Sum sum -> of(sum.left()) + of(sum.right());
                     case Expression.Concat concat -> of(concat.left()) + of(concat.right());
                     case Expression.ColumnOf column -> column.column().length();
+                    case Expression.RowColumn column -> column.column().length();
                     case null, default -> 0;
                 };
     }

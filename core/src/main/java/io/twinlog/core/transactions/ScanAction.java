@@ -28,35 +28,74 @@ record ScanAction(
         TableRef scanned,
         @Nullable IndexedColumns indexed,
         Bounds bounds,
+        @Nullable RowFilter filter,
         int limit,
         boolean quiet)
         implements Action {
+    /** A filtered page tests so many rows for each that it may return, within bounds. */
+    private static final int TESTED_PER_ROW = 10;
+
+    private static final int LEAST_TESTED = 1000;
+
     @Override
     public void run(Frame frame, Workspace workspace, ByteSink result) {
         int start = result.size();
         int rowsAt = Results.beginRows(result, step, rows.id());
         Page page =
                 new Page(result, limit, redacted == null ? null : value -> frame.redact(redacted, value, workspace));
-        boolean complete = indexed == null
-                ? workspace.visit(rows, bounds.range(frame), limit + 1, false, page)
-                : scanIndex(indexed, frame, workspace, page);
-        if (page.count > 0) {
-            frame.foundSome(step);
+        boolean complete;
+        byte[] last = null;
+        if (filter == null) {
+            complete = visit(frame, workspace, limit, Limits.SCAN_BYTES, page);
+        } else {
+            int tested = filter.rowsFor(Math.clamp((long) TESTED_PER_ROW * limit, LEAST_TESTED, Limits.SCAN_ROWS));
+            last = visitPassing(filter, frame, workspace, tested, Limits.SCAN_BYTES, page);
+            complete = last == null;
         }
+        frame.foundRows(step, page.count);
         if (quiet) {
             result.truncate(start);
         } else {
             Results.endRows(result, rowsAt, page.count, !complete);
+            Results.addPosition(result, last);
         }
     }
 
-    /** Returns false if there are more rows than the page holds. */
-    private boolean scanIndex(IndexedColumns columns, Frame frame, Workspace workspace, Page page) {
+    /** Tests rows up to either maximum. Returns the position of the last that was dealt with, or null if there are no more. */
+    byte @Nullable [] visitPassing(
+            RowFilter test, Frame frame, Workspace workspace, int mostRows, int mostBytes, RowVisitor visitor) {
+        Quota tested = new Quota(mostRows, mostBytes);
+        ByteSink last = new ByteSink();
+        boolean complete = visit(frame, workspace, mostRows, mostBytes, (row, keyLength, valueLength) -> {
+            if (!tested.take(keyLength + valueLength)
+                    || (test.passes(frame, row, keyLength, valueLength)
+                            && !visitor.visit(row, keyLength, valueLength))) {
+                return false;
+            }
+            last.truncate(0);
+            if (indexed != null) {
+                indexed.append(row, 0, row, keyLength, valueLength, last);
+            }
+            last.writeRaw(row, 0, keyLength);
+            return true;
+        });
+        return complete ? null : last.toByteArray();
+    }
+
+    /** Returns false if there are more rows than the visitor took. It takes no more than the maximums. */
+    private boolean visit(Frame frame, Workspace workspace, int mostRows, int mostBytes, RowVisitor visitor) {
+        int expected = Math.min(mostRows, Limits.COUNT_ROWS) + 1;
+        return indexed == null
+                ? workspace.visit(rows, bounds.range(frame), expected, false, visitor)
+                : scanIndex(indexed, frame, workspace, new Quota(mostRows, mostBytes), expected, visitor);
+    }
+
+    private boolean scanIndex(
+            IndexedColumns columns, Frame frame, Workspace workspace, Quota entries, int expected, RowVisitor page) {
         KeyList keys = workspace.foundKeys;
         keys.clear();
-        Quota entries = new Quota(limit);
         boolean complete =
-                workspace.visit(scanned, bounds.range(frame), limit + 1, false, (entry, keyLength, valueLength) -> {
+                workspace.visit(scanned, bounds.range(frame), expected, false, (entry, keyLength, valueLength) -> {
                     boolean fits = entries.take(keyLength + valueLength);
                     if (fits) {
                         keys.add(entry, columns.rowKeyStart(entry, 0), keyLength);
@@ -79,15 +118,17 @@ record ScanAction(
     /** Counts rows against the limits of one page. */
     private static class Quota {
         private final int limit;
+        private final int mostBytes;
         private long bytes;
         int count;
 
-        Quota(int limit) {
+        Quota(int limit, int mostBytes) {
             this.limit = limit;
+            this.mostBytes = mostBytes;
         }
 
         final boolean take(int rowBytes) {
-            if (count == limit || bytes >= Limits.SCAN_BYTES) {
+            if (count == limit || bytes >= mostBytes) {
                 return false;
             }
             bytes += rowBytes;
@@ -102,7 +143,7 @@ record ScanAction(
         private final @Nullable UnaryOperator<byte[]> redaction;
 
         Page(ByteSink result, int limit, @Nullable UnaryOperator<byte[]> redaction) {
-            super(limit);
+            super(limit, Limits.SCAN_BYTES);
             this.result = result;
             this.redaction = redaction;
         }

@@ -5,6 +5,7 @@ import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.disk.Fetched;
 import io.twinlog.core.disk.RowChanges;
 import io.twinlog.core.disk.Wanted;
+import io.twinlog.core.memory.MemoryTable;
 import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.memory.RowVisitor;
 import io.twinlog.core.memory.TableAccess;
@@ -22,6 +23,7 @@ import io.twinlog.protocol.Version;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -325,7 +327,15 @@ public class Workspace {
         tables.quarantine().check(table);
         countKeys(range.from().length);
         RowChanges.Source source = table.onDisk()
-                ? diskRows.range(table.id(), range.from(), range.to(), rows, fetched, missed, this::countDeleted)
+                ? diskRows.range(
+                        table.id(),
+                        range.from(),
+                        range.to(),
+                        range.descending(),
+                        rows,
+                        fetched,
+                        missed,
+                        this::countDeleted)
                 : consumer -> scanMemory(table, range, forWrite, consumer);
         return consumer -> source.scan(row -> {
             countRead(row.key().length + row.value().length);
@@ -341,7 +351,10 @@ public class Workspace {
 
     private boolean visitMemory(TableRef table, KeyRange range, boolean forWrite, RowVisitor visitor) {
         tables.quarantine().check(table);
-        int end = access.scan(tables.table(table.id()), range.from(), range.to(), range.after(), forWrite, visitor);
+        MemoryTable rows = tables.table(table.id());
+        int end = range.descending()
+                ? access.scanDescending(rows, range.from(), Objects.requireNonNull(range.to()), visitor)
+                : access.scan(rows, range.from(), range.to(), range.after(), forWrite, visitor);
         return unlatched(end) == TableAccess.ENDED;
     }
 

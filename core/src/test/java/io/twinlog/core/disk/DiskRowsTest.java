@@ -214,7 +214,7 @@ class DiskRowsTest {
         Map<Long, Integer> seen = new LinkedHashMap<>();
         ByteSink out = new ByteSink();
         if (scan) {
-            rows.range(TABLE.id(), key(key), null, 4, fetched, missed, _ -> {})
+            rows.range(TABLE.id(), key(key), null, false, 4, fetched, missed, _ -> {})
                     .scan(row ->
                             seen.put(((Value.Int64) Keys.decode(row.key()).getFirst()).value(), (int) row.value()[0])
                                     == null);

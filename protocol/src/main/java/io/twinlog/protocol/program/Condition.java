@@ -41,6 +41,8 @@ public sealed interface Condition {
         LT,
         LE,
         GT,
-        GE
+        GE,
+        /** Of two strings or two byte strings, the left begins with the right. False if either is null. */
+        STARTS_WITH
     }
 }

@@ -32,6 +32,12 @@ public sealed interface Expression {
         }
     }
 
+    /** In a scan's filter, a column of the row that is being tested. */
+    record RowColumn(String column) implements Expression {}
+
+    /** How many rows an earlier count found, scan returned, or delete by prefix removed. Zero if it did not run. */
+    record CountOf(Condition.Found rows) implements Expression {}
+
     /** The sum of two numbers. Null counts as zero. An int64 that overflows fails the transaction. */
     record Sum(Expression left, Expression right) implements Expression {}
 

@@ -53,6 +53,22 @@ public sealed interface Step {
     }
 
     /**
+     * What feature level 5 adds to a scan or a count.
+     *
+     * @param startsWith empty, or the first characters or bytes of the column that follows the prefix
+     * @param where a test of each row within the bounds, whose columns are {@link Expression.RowColumn}s
+     */
+    record Selection(
+            boolean descending,
+            Map<String, Expression> startsWith,
+            @Nullable Condition where) {
+        public static final Selection NONE = new Selection(false, Map.of(), null);
+
+        public static final String NEEDS_LEVEL =
+                "filters, descending scans, startsWith and counts as values need feature level 5; finish the upgrade to 0.6.0";
+    }
+
+    /**
      * Returns a page of rows in the order of the key, or of an index (its columns, then the key). Each of the four
      * maps gives leading columns of that order, and is empty when not used.
      *
@@ -71,6 +87,7 @@ public sealed interface Step {
             Map<String, Expression> after,
             int limit,
             boolean quiet,
+            Selection selection,
             @Nullable Object origin)
             implements OnTable {
         public Scan(
@@ -82,7 +99,7 @@ public sealed interface Step {
                 Map<String, Expression> after,
                 int limit,
                 boolean quiet) {
-            this(table, index, prefix, from, to, after, limit, quiet, null);
+            this(table, index, prefix, from, to, after, limit, quiet, Selection.NONE, null);
         }
 
         @Override

@@ -51,8 +51,8 @@ public final class ProgramDecoder {
                         in.readBoolean() ? columns() : null,
                         in.readBoolean() ? expression(1) : null,
                         in.readBoolean());
-            case Tags.SCAN_STEP -> scan();
-            case Tags.COUNT_STEP -> new Step.Count(scan());
+            case Tags.SCAN_STEP, Tags.SELECTIVE_SCAN_STEP -> scan(tag != Tags.SCAN_STEP);
+            case Tags.COUNT_STEP, Tags.SELECTIVE_COUNT_STEP -> new Step.Count(scan(tag != Tags.COUNT_STEP));
             case Tags.DELETE_PREFIX_STEP -> new Step.DeletePrefix(in.readString(), columns(), in.readBoolean());
             case Tags.LOCK_TABLE_STEP -> new Step.LockTable(in.readString(), in.readBoolean());
             case Tags.IF_STEP -> new Step.If(condition(1), steps(depth + 1), steps(depth + 1));
@@ -62,7 +62,7 @@ public final class ProgramDecoder {
         };
     }
 
-    private Step.Scan scan() {
+    private Step.Scan scan(boolean selective) {
         return new Step.Scan(
                 in.readString(),
                 in.readBoolean() ? in.readString() : null,
@@ -71,7 +71,11 @@ public final class ProgramDecoder {
                 columns(),
                 columns(),
                 in.readVarInt(),
-                in.readBoolean());
+                in.readBoolean(),
+                selective
+                        ? new Step.Selection(in.readBoolean(), columns(), in.readBoolean() ? condition(1) : null)
+                        : Step.Selection.NONE,
+                null);
     }
 
     /** Sorted, so that the order in which a client listed the columns changes nothing. */
@@ -95,6 +99,8 @@ public final class ProgramDecoder {
             case Tags.LITERAL -> new Expression.Literal(literal(in));
             case Tags.ARGUMENT -> new Expression.Argument(in.readVarInt());
             case Tags.COLUMN_OF -> new Expression.ColumnOf(in.readVarInt(), in.readString());
+            case Tags.ROW_COLUMN -> new Expression.RowColumn(in.readString());
+            case Tags.COUNT_OF -> new Expression.CountOf(new Condition.Found(in.readVarInt()));
             case Tags.CONTEXT -> in.readEnum(Expression.Context.values());
             case Tags.SUM -> new Expression.Sum(expression(depth + 1), expression(depth + 1));
             case Tags.CONCAT -> new Expression.Concat(expression(depth + 1), expression(depth + 1));

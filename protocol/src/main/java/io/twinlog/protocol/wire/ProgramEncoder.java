@@ -23,6 +23,10 @@ public final class ProgramEncoder {
     private final int givenArguments;
     private int nextArgument;
     private boolean hasNoShape;
+    private int version = Wire.LOWEST_VERSION;
+
+    /** @param version the lowest version of the protocol that has all of the program */
+    public record Needs(int bytes, int version) {}
 
     private ProgramEncoder(@Nullable ByteSink literals, int givenArguments) {
         this.literals = literals;
@@ -49,6 +53,13 @@ public final class ProgramEncoder {
         return encoder.out.toByteArray();
     }
 
+    /** Throws as {@link #encode} does. */
+    public static Needs needsOf(Program program) {
+        ProgramEncoder encoder = new ProgramEncoder(null, 0);
+        encoder.steps(program.steps(), 1);
+        return new Needs(encoder.out.size(), encoder.version);
+    }
+
     private void steps(List<Step> steps, int depth) {
         out.writeList(steps, (step, unused) -> step(step, depth));
     }
@@ -58,9 +69,9 @@ public final class ProgramEncoder {
         if (step instanceof Step.Row row) {
             row(row);
         } else if (step instanceof Step.Scan scan) {
-            scan(Tags.SCAN_STEP, scan);
+            scan(Tags.SCAN_STEP, Tags.SELECTIVE_SCAN_STEP, scan);
         } else if (step instanceof Step.Count count) {
-            scan(Tags.COUNT_STEP, count.scan());
+            scan(Tags.COUNT_STEP, Tags.SELECTIVE_COUNT_STEP, count.scan());
         } else if (step instanceof Step.DeletePrefix delete) {
             out.writeByte(Tags.DELETE_PREFIX_STEP).writeString(delete.table());
             columns(delete.prefix());
@@ -94,6 +105,22 @@ public final class ProgramEncoder {
             expression(row.lease(), 1);
         }
         out.writeBoolean(row.quiet());
+    }
+
+    private void scan(int plainTag, int selectiveTag, Step.Scan scan) {
+        Step.Selection selection = scan.selection();
+        if (selection.equals(Step.Selection.NONE)) {
+            scan(plainTag, scan);
+            return;
+        }
+        version = Wire.RELEASE_0_6_VERSION;
+        scan(selectiveTag, scan);
+        out.writeBoolean(selection.descending());
+        columns(selection.startsWith());
+        out.writeBoolean(selection.where() != null);
+        if (selection.where() != null) {
+            condition(selection.where(), 1);
+        }
     }
 
     private void scan(int tag, Step.Scan scan) {
@@ -135,6 +162,13 @@ public final class ProgramEncoder {
             out.writeByte(Tags.COLUMN_OF);
             number(column.step(), "the number of a step");
             out.writeString(column.column());
+        } else if (expression instanceof Expression.RowColumn column) {
+            version = Wire.RELEASE_0_6_VERSION;
+            out.writeByte(Tags.ROW_COLUMN).writeString(column.column());
+        } else if (expression instanceof Expression.CountOf count) {
+            version = Wire.RELEASE_0_6_VERSION;
+            out.writeByte(Tags.COUNT_OF);
+            number(count.rows().step(), "the number of a step");
         } else if (expression instanceof Expression.Context context) {
             out.writeByte(Tags.CONTEXT).writeByte(context.ordinal());
         } else if (expression instanceof Expression.Sum sum) {
@@ -157,6 +191,7 @@ public final class ProgramEncoder {
             out.writeByte(Tags.FOUND);
             number(found.step(), "the number of a step");
         } else if (condition instanceof Condition.Compare compare) {
+            version = compare.relation() == Condition.Relation.STARTS_WITH ? Wire.RELEASE_0_6_VERSION : version;
             out.writeByte(Tags.COMPARE);
             expression(compare.left(), 1);
             out.writeByte(compare.relation().ordinal());

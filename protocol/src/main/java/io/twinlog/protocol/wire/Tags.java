@@ -36,6 +36,8 @@ final class Tags {
     static final int ABORT_STEP = 6;
     static final int CHECK_STEP = 7;
     static final int COUNT_STEP = 8;
+    static final int SELECTIVE_SCAN_STEP = 9;
+    static final int SELECTIVE_COUNT_STEP = 10;
 
     static final int LITERAL = 1;
     static final int ARGUMENT = 2;
@@ -43,6 +45,8 @@ final class Tags {
     static final int SUM = 4;
     static final int CONCAT = 5;
     static final int CONTEXT = 6;
+    static final int COUNT_OF = 7;
+    static final int ROW_COLUMN = 8;
 
     static final int FOUND = 1;
     static final int COMPARE = 2;

@@ -20,14 +20,18 @@ import org.jspecify.annotations.Nullable;
  * differ only in their values are one program, which the lock manager compiles once.
  */
 final class ExpressionReader {
-    private static final List<String> OPERATORS = List.of("ref", "sum", "concat");
-    private static final List<String> TESTS = List.of("found", "not", "all", "any", "eq", "ne", "lt", "le", "gt", "ge");
+    private static final List<String> OPERATORS = List.of("ref", "sum", "concat", "column", "count");
+    private static final List<String> TESTS =
+            List.of("found", "not", "all", "any", "eq", "ne", "lt", "le", "gt", "ge", "startsWith");
 
     private record NamedStep(int number, Table table) {}
 
     private final Map<String, NamedStep> steps = new HashMap<>();
     private final List<Value> arguments = new ArrayList<>();
     private final List<Literal> literals = new ArrayList<>();
+
+    /** Null unless a filter of its rows is being read. */
+    private @Nullable Table filtered;
 
     List<Value> arguments() {
         return arguments;
@@ -61,11 +65,31 @@ final class ExpressionReader {
         Input operand = input.field(operator);
         if (operator.equals("ref")) {
             return reference(operand).column();
+        } else if (operator.equals("count")) {
+            return new Expression.CountOf(
+                    new Condition.Found(step(operand, operand.text()).number()));
+        } else if (operator.equals("column")) {
+            var _ = typeInFilter(operand);
+            return new Expression.RowColumn(operand.text());
         }
         List<Input> pair = pair(operand);
         Expression left = expression(pair.get(0), type);
         Expression right = expression(pair.get(1), type);
         return operator.equals("sum") ? new Expression.Sum(left, right) : new Expression.Concat(left, right);
+    }
+
+    Condition filter(Input where, Table table) {
+        filtered = table;
+        Condition condition = condition(where);
+        filtered = null;
+        return condition;
+    }
+
+    private ColumnType typeInFilter(Input column) {
+        if (filtered == null) {
+            throw column.bad("only a scan's or a count's where has a row of its own; use ref");
+        }
+        return columnType(column, filtered, column.text());
     }
 
     Condition condition(Input given) {
@@ -82,7 +106,9 @@ final class ExpressionReader {
                 ColumnType type = typeOf(pair);
                 yield new Condition.Compare(
                         expression(pair.get(0), type),
-                        Condition.Relation.valueOf(test.toUpperCase(Locale.ROOT)),
+                        test.equals("startsWith")
+                                ? Condition.Relation.STARTS_WITH
+                                : Condition.Relation.valueOf(test.toUpperCase(Locale.ROOT)),
                         expression(pair.get(1), type));
             }
         };
@@ -99,7 +125,12 @@ final class ExpressionReader {
             if (isExpression(input)) {
                 String operator = input.onlyField(OPERATORS);
                 Input operand = input.field(operator);
-                ColumnType type = operator.equals("ref") ? reference(operand).type() : typeOf(pair(operand));
+                ColumnType type = switch (operator) {
+                    case "ref" -> reference(operand).type();
+                    case "column" -> typeInFilter(operand);
+                    case "count" -> ColumnType.INT64;
+                    default -> typeOf(pair(operand));
+                };
                 if (type != null) {
                     return type;
                 }

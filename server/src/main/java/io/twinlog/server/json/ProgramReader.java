@@ -40,8 +40,8 @@ public final class ProgramReader {
         ADD(onTable("key", "by", "expect", "lease", "ttlMs")),
         DELETE(onTable("key", "expect")),
         DELETE_PREFIX(onTable("prefix")),
-        SCAN(onTable("index", "prefix", "from", "to", "after", "limit")),
-        COUNT(onTable("index", "prefix", "from", "to", "after", "limit")),
+        SCAN(onTable("index", "prefix", "from", "to", "after", "limit", "descending", "startsWith", "where")),
+        COUNT(SCAN.fields),
         IF(List.of("op", "condition", "then", "else")),
         ABORT(List.of("op", "reason"));
 
@@ -158,6 +158,7 @@ public final class ProgramReader {
         Table table = table(step, number);
         Input indexField = step.optional("index");
         String index = indexField == null ? null : indexField.text();
+        Input where = step.optional("where");
         long limit = step.optional("limit", given -> given.integer(1, Long.MAX_VALUE), usualLimit);
         return new Step.Scan(
                 table.name(),
@@ -167,7 +168,12 @@ public final class ProgramReader {
                 bound(step, "to", table),
                 step.optional("after", after -> position(after, table, index, number), Map.of()),
                 (int) Math.min(limit, mostRows),
-                quiet(step));
+                quiet(step),
+                new Step.Selection(
+                        step.optional("descending", Input::bool, false),
+                        bound(step, "startsWith", table),
+                        where == null ? null : expressions.filter(where, table)),
+                null);
     }
 
     private Map<String, Expression> position(Input after, Table table, @Nullable String index, int number) {

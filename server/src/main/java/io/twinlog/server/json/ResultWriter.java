@@ -142,16 +142,19 @@ public final class ResultWriter {
             out.writeBooleanField("more", last != null);
         }
         if (last != null) {
-            Table table = servedTables.apply(tally.tableId());
-            out.writeObjectFieldStart("next");
-            for (Map.Entry<String, Value> column :
-                    table.positionOf(scan.index(), last).entrySet()) {
-                out.writeFieldName(column.getKey());
-                ValueJson.write(column.getValue(), out);
-            }
-            writeMark(table, scan);
-            out.writeEndObject();
+            writePosition(servedTables.apply(tally.tableId()), scan, last);
         }
+    }
+
+    private void writePosition(Table table, Step.Scan scan, byte[] last) throws IOException {
+        out.writeObjectFieldStart("next");
+        for (Map.Entry<String, Value> column :
+                table.positionOf(scan.index(), last).entrySet()) {
+            out.writeFieldName(column.getKey());
+            ValueJson.write(column.getValue(), out);
+        }
+        writeMark(table, scan);
+        out.writeEndObject();
     }
 
     private void writePage(Step.Scan scan, StepResult.Rows page) throws IOException {
@@ -162,7 +165,9 @@ public final class ResultWriter {
         }
         out.writeEndArray();
         out.writeBooleanField("more", page.more());
-        if (page.more()) {
+        if (page.last() != null) {
+            writePosition(servedTables.apply(page.tableId()), scan, page.last());
+        } else if (page.more()) {
             Table served = servedTables.apply(page.tableId());
             Set<String> order = new LinkedHashSet<>();
             if (scan.index() != null) {

@@ -1,5 +1,6 @@
 package io.twinlog.server.storage;
 
+import io.twinlog.core.port.Store;
 import io.twinlog.core.port.Store.Page;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.StoredRow;
@@ -30,6 +31,7 @@ final class RangeScan {
 
     private final RocksDB rocks;
     private final byte[] to;
+    private final boolean descends;
     private final int maxRows;
     private final int maxBytes;
     private final @Nullable Snapshot snapshot;
@@ -43,6 +45,7 @@ final class RangeScan {
         this.rocks = rocks;
         this.next = from;
         this.to = to;
+        this.descends = Store.descends(from, to);
         this.maxRows = maxRows;
         this.maxBytes = maxBytes;
         this.snapshot = snapshot;
@@ -51,10 +54,11 @@ final class RangeScan {
     /** Returns true if the page is complete, and false if it has come to a gap of more deleted rows than this. */
     boolean readUntilGap(int mostSkipped) throws RocksDBException {
         int rowsBefore = rows.size();
-        try (Slice end = new Slice(to);
-                ReadOptions how = options(end).setMaxSkippableInternalKeys(mostSkipped);
+        try (Slice start = new Slice(next);
+                Slice end = new Slice(to);
+                ReadOptions how = options(start, end).setMaxSkippableInternalKeys(mostSkipped);
                 RocksIterator cursor = rocks.newIterator(how)) {
-            for (cursor.seek(next); cursor.isValid() && rows.size() < maxRows && bytes < maxBytes; cursor.next()) {
+            for (seek(cursor); cursor.isValid() && rows.size() < maxRows && bytes < maxBytes; advance(cursor)) {
                 StoredRow row = new StoredRow(cursor.key(), cursor.value());
                 rows.add(row);
                 bytes += row.key().length + row.value().length;
@@ -67,26 +71,48 @@ final class RangeScan {
             if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Incomplete) {
                 throw e;
             }
-            next = rows.size() > rowsBefore ? Keys.successor(rows.getLast().key()) : next;
+            if (rows.size() > rowsBefore) {
+                next = descends
+                        ? rows.getLast().key()
+                        : Keys.successor(rows.getLast().key());
+            }
             return false;
         }
     }
 
     /** Goes on to the first row after the gap, however long that takes. */
     Gap crossGap() throws RocksDBException {
-        try (Slice end = new Slice(to);
-                ReadOptions how = options(end);
+        try (Slice start = new Slice(next);
+                Slice end = new Slice(to);
+                ReadOptions how = options(start, end);
                 RocksIterator cursor = rocks.newIterator(how)) {
-            cursor.seek(next);
+            seek(cursor);
             cursor.status();
-            Gap gap = new Gap(next, cursor.isValid() ? cursor.key() : to);
-            next = gap.to;
-            return gap;
+            byte[] before = next;
+            next = !cursor.isValid() ? to : descends ? Keys.successor(cursor.key()) : cursor.key();
+            return descends ? new Gap(next, before) : new Gap(before, next);
         }
     }
 
-    private ReadOptions options(Slice end) {
-        return new ReadOptions().setIterateUpperBound(end).setSnapshot(snapshot).setFillCache(snapshot == null);
+    private void seek(RocksIterator cursor) {
+        if (descends) {
+            cursor.seekToLast();
+        } else {
+            cursor.seek(next);
+        }
+    }
+
+    private void advance(RocksIterator cursor) {
+        if (descends) {
+            cursor.prev();
+        } else {
+            cursor.next();
+        }
+    }
+
+    private ReadOptions options(Slice start, Slice end) {
+        ReadOptions how = new ReadOptions().setSnapshot(snapshot).setFillCache(snapshot == null);
+        return descends ? how.setIterateLowerBound(end).setIterateUpperBound(start) : how.setIterateUpperBound(end);
     }
 
     Page page() {

@@ -301,7 +301,7 @@ components:
     Expression:
       description: >-
         A value, or an object with one field: {"ref": "STEP.COLUMN"} for a column of the row that a named step found,
-        {"sum": [A, B]} or {"concat": [A, B]}
+        {"count": "STEP"} for the number of its rows, {"column": "COLUMN"} in a where, {"sum": [A, B]} or {"concat": [A, B]}
     Pair: {type: [array, "null"], minItems: 2, maxItems: 2, items: {$ref: "#/components/schemas/Expression"}}
     Columns: {type: object, description: An Expression for each column}
     Conditions: {type: [array, "null"], items: {$ref: "#/components/schemas/Condition"}}
@@ -320,6 +320,7 @@ components:
         le: {$ref: "#/components/schemas/Pair"}
         gt: {$ref: "#/components/schemas/Pair"}
         ge: {$ref: "#/components/schemas/Pair"}
+        startsWith: {$ref: "#/components/schemas/Pair"}
     Branch: {type: [array, "null"], items: {$ref: "#/components/schemas/Step"}}
     Steps: {type: array, items: {$ref: "#/components/schemas/Step"}}
     Step:
@@ -342,6 +343,9 @@ components:
         prefix: {$ref: "#/components/schemas/Columns", description: "scan, count, delete_prefix"}
         from: {$ref: "#/components/schemas/Columns", description: "scan, count: the lower bound, included"}
         to: {$ref: "#/components/schemas/Columns", description: "scan, count: the upper bound, left out"}
+        startsWith: {$ref: "#/components/schemas/Columns", description: "scan, count: the beginning of the column that follows the prefix"}
+        descending: {type: boolean, description: "scan, count: from the highest row down"}
+        where: {$ref: "#/components/schemas/Condition", description: "scan, count: a test of each row. A page may then be empty although there are more"}
         after: {$ref: "#/components/schemas/Columns", description: "scan, count: the next of the page before"}
         limit: {type: integer, minimum: 1, description: "scan: 1,000 by default; a page has at most 10,000 rows. count: makes it count a page, of at most 50,000"}
         condition: {$ref: "#/components/schemas/Condition", description: if}

@@ -39,6 +39,9 @@ class DeletedRowsTest {
             Store.Page all = tables.scan("a", "z", 2, 1000);
             assertThat(all.rows()).map(StoredRow::key).containsExactly(bytes("b"), bytes("d"));
             assertThat(all.more()).isFalse();
+            assertThat(tables.scan("z", "a", 10, 1000).rows())
+                    .map(StoredRow::key)
+                    .containsExactly(bytes("d"), bytes("b"));
 
             while (scanBriefly(tables).isEmpty()) {
                 Thread.sleep(100);

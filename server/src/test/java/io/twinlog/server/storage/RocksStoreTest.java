@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.WriteBatch;
+import io.twinlog.protocol.StoredRow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,7 +93,11 @@ class RocksStoreTest {
                     .returns(false, Store.Page::more);
             assertThat(disk.scan("1000", "1011", 5, 1000).more()).isTrue();
             assertThat(disk.scan("1000", "2", 100, 9).rows()).hasSize(2);
-            assertThat(disk.scan("2", "1", 100, 9).rows()).isEmpty();
+            assertThat(disk.scan("1002", "1002", 100, 9).rows()).isEmpty();
+            assertThat(disk.scan("1006", "1002", 100, 1000).rows())
+                    .map(StoredRow::key)
+                    .containsExactly(bytes("1004"), bytes("1002"));
+            assertThat(disk.scan("1006", "1002", 1, 1000).more()).isTrue();
         }
     }
 

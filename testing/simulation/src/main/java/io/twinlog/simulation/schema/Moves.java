@@ -23,6 +23,10 @@ import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.program.Condition;
+import io.twinlog.protocol.program.Condition.Relation;
+import io.twinlog.protocol.program.Expression;
+import io.twinlog.protocol.wire.Wire;
 import io.twinlog.simulation.schema.Model.Item;
 import io.twinlog.simulation.schema.Move.Success;
 import io.twinlog.simulation.world.Dice;
@@ -191,7 +195,39 @@ final class Moves {
                 })));
     }
 
+    /** Reads a group or the index backwards, through a filter, and branches on how many rows that gave. */
+    Move select(boolean byIndex) {
+        long group = dice.nextInt(GROUPS);
+        long tag = dice.nextInt(TAGS);
+        Scan scan = byIndex ? Scan.of(table).index(INDEX) : Scan.of(table).prefix(Columns.with("group", group));
+        Steps steps = new Steps();
+        RangeStep page = steps.scan(
+                scan.descending().where(Relation.NE, Columns.with("tag", tag)).limit(2));
+        RangeStep[] ifFull = new RangeStep[1];
+        steps.when(
+                new Condition.Compare(page.count(), Relation.EQ, new Expression.Literal(Value.of(2))),
+                () -> ifFull[0] = steps.scan(scan.limit(1)));
+        CompletableFuture<Result> answer =
+                dice.nextBoolean() ? db.runAsync(steps) : db.reads().runAsync(steps.prepare(), Arguments.none());
+        return new Move(
+                "select from " + (byIndex ? "the index" : "group " + group),
+                List.of(),
+                answer.thenApply(result -> new Success(result.version(), false, model -> {
+                    List<Item> all =
+                            byIndex ? model.byTag() : model.range(group * GROUP_SIZE, (group + 1) * GROUP_SIZE);
+                    List<Item> expected = all.reversed().stream()
+                            .filter(row -> row.tag() != tag)
+                            .limit(2)
+                            .toList();
+                    expect(items(result.page(page)), expected, "a descending page with a filter");
+                    expect(result.count(ifFull[0]), expected.size() == 2 ? 1L : 0L, "a branch on a count");
+                })));
+    }
+
     Move count(boolean byIndex) {
+        if (db.protocolVersion() >= Wire.RELEASE_0_6_VERSION && dice.nextBoolean()) {
+            return select(byIndex);
+        }
         long group = dice.nextInt(GROUPS);
         long tag = dice.nextInt(TAGS);
         Steps steps = new Steps();

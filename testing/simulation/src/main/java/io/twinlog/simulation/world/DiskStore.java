@@ -134,10 +134,8 @@ public final class DiskStore implements Store {
     private static Page page(NavigableMap<byte[], byte[]> all, byte[] from, byte[] to, int maxRows, int maxBytes) {
         List<StoredRow> rows = new ArrayList<>();
         long bytes = 0;
-        for (Map.Entry<byte[], byte[]> row : all.tailMap(from).entrySet()) {
-            if (Arrays.compareUnsigned(row.getKey(), to) >= 0) {
-                break;
-            }
+        var range = Store.descends(from, to) ? all.subMap(to, from).reversed() : all.subMap(from, to);
+        for (Map.Entry<byte[], byte[]> row : range.entrySet()) {
             if (rows.size() >= maxRows || bytes >= maxBytes) {
                 return new Page(rows, true);
             }

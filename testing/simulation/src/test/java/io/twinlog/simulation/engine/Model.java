@@ -23,6 +23,7 @@ final class Model {
     private final Map<Integer, List<Map<String, Value>>> found = new HashMap<>();
     private final List<Answer> answers = new ArrayList<>();
     private List<Value> arguments = List.of();
+    private Map<String, Value> tested = Map.of();
     private int nextStep;
 
     Model copy() {
@@ -63,8 +64,8 @@ final class Model {
             int number = nextStep++;
             switch (step) {
                 case Step.Row row -> row(number, row);
-                case Step.Scan scan -> scan(number, scan);
-                case Step.Count _ -> throw new IllegalArgumentException("no random program counts");
+                case Step.Scan scan -> scan(number, scan, false);
+                case Step.Count count -> scan(number, count.scan(), true);
                 case Step.DeletePrefix delete -> deletePrefix(number, delete);
                 case Step.LockTable _ -> {}
                 case Step.Check _ -> throw new IllegalArgumentException("no random program has a check");
@@ -130,7 +131,9 @@ final class Model {
         }
     }
 
-    private void scan(int number, Step.Scan step) {
+    private void scan(int number, Step.Scan step, boolean counts) {
+        Step.Selection selection = step.selection();
+        int direction = selection.descending() ? -1 : 1;
         List<String> order = RandomPrograms.order(step.index());
         Map<String, Expression> from = new HashMap<>(step.prefix());
         from.putAll(step.from());
@@ -139,11 +142,31 @@ final class Model {
         List<Map<String, Value>> rows = rows(step.table(), order).stream()
                 .filter(row -> relate(row, step.prefix(), order) == 0 && relate(row, from, order) >= 0)
                 .filter(row -> step.to().isEmpty() || relate(row, to, order) < 0)
-                .filter(row -> step.after().isEmpty() || relate(row, step.after(), order) > 0)
+                .filter(row -> step.after().isEmpty() || direction * relate(row, step.after(), order) > 0)
+                .filter(row -> passes(row, selection))
                 .toList();
-        List<Map<String, Value>> page = rows.subList(0, Math.min(rows.size(), step.limit()));
+        if (counts) {
+            found.put(number, rows);
+            answer(step.quiet(), new Answer(number, List.of(), rows.size(), false));
+            return;
+        }
+        List<Map<String, Value>> page =
+                (selection.descending() ? rows.reversed() : rows).subList(0, Math.min(rows.size(), step.limit()));
         found.put(number, page);
         answer(step.quiet(), new Answer(number, page, 0, page.size() < rows.size()));
+    }
+
+    private boolean passes(Map<String, Value> row, Step.Selection selection) {
+        tested = row;
+        return selection.startsWith().entrySet().stream()
+                        .allMatch(start -> startsWith(column(row, start.getKey()), evaluate(start.getValue())))
+                && (selection.where() == null || holds(selection.where()));
+    }
+
+    private static boolean startsWith(Value whole, Value start) {
+        return whole instanceof Value.Text
+                && start instanceof Value.Text
+                && text(whole).startsWith(text(start));
     }
 
     private void deletePrefix(int number, Step.DeletePrefix step) {
@@ -184,6 +207,7 @@ final class Model {
                     case LE -> sign <= 0;
                     case GT -> sign > 0;
                     case GE -> sign >= 0;
+                    case STARTS_WITH -> startsWith(evaluate(compare.left()), evaluate(compare.right()));
                 };
             }
         };
@@ -198,6 +222,9 @@ final class Model {
                         .map(row -> column(row, of.column()))
                         .findFirst()
                         .orElse(Value.NULL);
+            case Expression.RowColumn own -> column(tested, own.column());
+            case Expression.CountOf count ->
+                Value.of(found.getOrDefault(count.rows().step(), List.of()).size());
             case Expression.Sum sum -> Value.of(number(evaluate(sum.left())) + number(evaluate(sum.right())));
             case Expression.Context _ -> throw new IllegalArgumentException("no random program uses its context");
             case Expression.Concat concat -> {

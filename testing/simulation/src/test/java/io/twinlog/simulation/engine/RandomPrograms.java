@@ -40,6 +40,8 @@ final class RandomPrograms {
     private final List<String> tables;
     private final List<Value> arguments = new ArrayList<>();
     private final List<Integer> rowSteps = new ArrayList<>();
+    private final List<Integer> countingSteps = new ArrayList<>();
+    private boolean inFilter;
     private int stepCount;
 
     RandomPrograms(long seed, List<String> tables) {
@@ -69,6 +71,7 @@ final class RandomPrograms {
     Call next() {
         arguments.clear();
         rowSteps.clear();
+        countingSteps.clear();
         stepCount = 0;
         return new Call(new Program(steps(1 + random.nextInt(8), 0)), List.copyOf(arguments));
     }
@@ -90,7 +93,12 @@ final class RandomPrograms {
         } else if (kind < 18) {
             return new Step.DeletePrefix(pick(tables), bound(KEY, 0, oneIn(30) ? 0 : 1 + random.nextInt(2)), oneIn(5));
         }
-        return kind < 45 ? scan() : row(number);
+        if (kind >= 45) {
+            return row(number);
+        }
+        Step range = oneIn(4) ? new Step.Count(scan(number, true)) : scan(number, false);
+        countingSteps.add(number);
+        return range;
     }
 
     private Step row(int number) {
@@ -121,13 +129,23 @@ final class RandomPrograms {
         return new Step.Row(operation, pick(tables), values, expect, null, oneIn(5));
     }
 
-    private Step scan() {
+    private Step.Scan scan(int number, boolean counts) {
         String table = pick(tables);
         String index = oneIn(2) ? null : pick(INDEXES).name();
         List<String> order = order(index);
         int fixed = random.nextInt(order.size());
         if (table.equals(HASHED) && index == null && fixed == 0) {
-            return new Step.Scan(table, null, Map.of(), Map.of(), Map.of(), Map.of(), Limits.SCAN_ROWS, false);
+            return new Step.Scan(
+                    table,
+                    null,
+                    Map.of(),
+                    Map.of(),
+                    Map.of(),
+                    Map.of(),
+                    counts ? Step.Count.ALL : Limits.SCAN_ROWS,
+                    false,
+                    new Step.Selection(false, Map.of(), filter(number)),
+                    null);
         }
         return new Step.Scan(
                 table,
@@ -136,8 +154,23 @@ final class RandomPrograms {
                 oneIn(2) ? Map.of() : bound(order, fixed, random.nextInt(fixed, order.size() + 1)),
                 oneIn(2) ? Map.of() : bound(order, fixed, random.nextInt(fixed, order.size() + 1)),
                 oneIn(4) ? bound(order, 0, order.size()) : Map.of(),
-                pick(List.of(1, 2, 5, 100)),
-                oneIn(8));
+                counts ? Step.Count.ALL : pick(List.of(1, 2, 5, 100)),
+                oneIn(8),
+                new Step.Selection(oneIn(3), startOf(order.get(fixed)), filter(number)),
+                null);
+    }
+
+    private Map<String, Expression> startOf(String column) {
+        return TEXT_COLUMNS.contains(column) && oneIn(3)
+                ? Map.of(column, new Expression.Literal(Value.of(pick(TEXTS))))
+                : Map.of();
+    }
+
+    private @Nullable Condition filter(int number) {
+        inFilter = true;
+        Condition where = oneIn(3) ? condition(number, 0) : null;
+        inFilter = false;
+        return where;
     }
 
     private Map<String, Expression> bound(List<String> order, int from, int to) {
@@ -148,11 +181,16 @@ final class RandomPrograms {
 
     private Condition condition(int earlierSteps, int depth) {
         String column = pick(COLUMNS);
-        return switch (random.nextInt(depth < 2 ? 5 : 2)) {
+        return switch (random.nextInt(earlierSteps == 0 ? 1 : 0, depth < 2 ? 5 : 2)) {
             case 0 -> new Condition.Found(random.nextInt(earlierSteps));
             case 1 ->
                 new Condition.Compare(
-                        expression(column), pick(List.of(Condition.Relation.values())), expression(column));
+                        expression(column),
+                        pick(Stream.of(Condition.Relation.values())
+                                .filter(relation ->
+                                        relation != Condition.Relation.STARTS_WITH || TEXT_COLUMNS.contains(column))
+                                .toList()),
+                        expression(column));
             case 2 -> new Condition.Not(condition(earlierSteps, depth + 1));
             case 3 -> new Condition.All(conditions(earlierSteps, depth + 1));
             default -> new Condition.Any(conditions(earlierSteps, depth + 1));
@@ -166,7 +204,11 @@ final class RandomPrograms {
     }
 
     private Expression expression(String column) {
-        if (rowSteps.isEmpty() || oneIn(2)) {
+        if (inFilter && oneIn(2)) {
+            return new Expression.RowColumn(column);
+        } else if (!countingSteps.isEmpty() && !TEXT_COLUMNS.contains(column) && oneIn(3)) {
+            return new Expression.CountOf(new Condition.Found(pick(countingSteps)));
+        } else if (rowSteps.isEmpty() || oneIn(2)) {
             return constant(column);
         }
         Expression earlier = new Expression.ColumnOf(pick(rowSteps), column);

@@ -1,0 +1,34 @@
+package io.twinlog.core.transactions;
+
+import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.state.AddedColumns;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The compiled filter of a scan or a count. While a row is tested, it is the one that its step has found.
+ *
+ * @param terms how many conditions and expressions it has
+ */
+record RowFilter(int step, Check check, int terms, @Nullable AddedColumns added) {
+    /** A filter of so many terms costs about as much as reading its row. */
+    private static final int TERMS_PER_ROW = 16;
+
+    /** How many rows it may test, for the work of so many with a simple filter. */
+    int rowsFor(int simpleRows) {
+        return Math.max(1, simpleRows / Math.ceilDiv(terms, TERMS_PER_ROW));
+    }
+
+    boolean passes(Frame frame, byte[] row, int keyLength, int valueLength) {
+        int start = frame.memory.size();
+        frame.memory.writeRaw(row, keyLength, valueLength);
+        if (added != null) {
+            var _ = added.complete(frame.memory, start);
+        }
+        frame.found(step, new RowKey(row, 0, keyLength), start);
+        boolean passes = Check.holds(check, frame);
+        int used = frame.memory.size() - start;
+        frame.memory.truncate(start);
+        frame.examine(used);
+        return passes;
+    }
+}
