@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import io.twinlog.client.core.Decoding;
 import io.twinlog.client.core.Names;
 import io.twinlog.client.core.Subscription;
 import io.twinlog.protocol.Command;
@@ -83,16 +84,19 @@ public final class Watch implements AutoCloseable {
         }
     }
 
-    private WatchEvent decodeOr(WatchEvent gap, Reply.Changes batch, Names names) {
+    private WatchEvent decodeOr(WatchEvent gap, Reply.Changes batch, Names names, Decoding shared) {
         try {
-            return decode(batch, names);
+            WatchEvent.Changes common =
+                    shared.under(names.schema(), WatchEvent.Changes.class, () -> decode(batch, names));
+            // A listener may reorder its list.
+            return new WatchEvent.Changes(new ArrayList<>(common.changes()), batch.through());
         } catch (OutOfMemoryError full) {
             Calls.report(full);
             return gap;
         }
     }
 
-    private WatchEvent decode(Reply.Changes batch, Names names) {
+    private WatchEvent.Changes decode(Reply.Changes batch, Names names) {
         List<WatchEvent.Change> changes = new ArrayList<>(batch.changes().size());
         for (Reply.Change change : batch.changes()) {
             changes.add(new WatchEvent.Change(
@@ -118,12 +122,12 @@ public final class Watch implements AutoCloseable {
         }
 
         @Override
-        public void onChanges(Reply.Changes batch, Schema schema, Runnable finished) {
+        public void onChanges(Reply.Changes batch, Schema schema, Decoding shared, Runnable finished) {
             Names names = calls.core().catalog().namesOf(schema);
             WatchEvent gap = new WatchEvent.Gap(batch.through());
             mailbox.execute(() -> {
                 try {
-                    tell(decodeOr(gap, batch, names));
+                    tell(decodeOr(gap, batch, names, shared));
                 } finally {
                     finished.run();
                 }

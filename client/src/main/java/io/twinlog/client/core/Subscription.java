@@ -17,7 +17,7 @@ public final class Subscription {
         void onStarted(Version after);
 
         /** The changes count as unread until {@code finished} runs, on any thread. */
-        void onChanges(Reply.Changes changes, Schema names, Runnable finished);
+        void onChanges(Reply.Changes changes, Schema names, Decoding shared, Runnable finished);
 
         /** The stream goes on after this version. */
         void onReset(Version start);

@@ -224,16 +224,17 @@ public final class Watches {
     void onChanges(Reply.SharedChanges shared) {
         List<Reply.Change> changes = ReplyCodec.decodeChanges(shared.changes());
         long bytes = Reply.Changes.heapBytes(changes);
+        Decoding decoding = new Decoding();
         for (long sequence : shared.sequences()) {
-            onChanges(new Reply.Changes(sequence, shared.tableId(), changes, shared.through()), bytes);
+            onChanges(new Reply.Changes(sequence, shared.tableId(), changes, shared.through()), bytes, decoding);
         }
     }
 
     void onChanges(Reply.Changes changes) {
-        onChanges(changes, Reply.Changes.heapBytes(changes.changes()));
+        onChanges(changes, Reply.Changes.heapBytes(changes.changes()), new Decoding());
     }
 
-    private void onChanges(Reply.Changes changes, long bytes) {
+    private void onChanges(Reply.Changes changes, long bytes, Decoding decoding) {
         Subscription watch = bySequence.get(changes.sequence());
         if (watch == null || !acceptFedTable(watch, changes.tableId())) {
             return;
@@ -244,7 +245,7 @@ public final class Watches {
         }
         watch.gapsInARow = 0;
         if (unread.hasRoom(watch.unreadBytes.get(), bytes)) {
-            tell(watch, changes, bytes);
+            tell(watch, changes, bytes, decoding);
         } else {
             watch.declinedBytes = bytes;
             stop(watch);
@@ -260,10 +261,11 @@ public final class Watches {
         return acceptOfferedTable(watch);
     }
 
-    private void tell(Subscription watch, Reply.Changes changes, long bytes) {
+    private void tell(Subscription watch, Reply.Changes changes, long bytes, Decoding decoding) {
         Schema served = watch.connection == null ? catalog.newest() : watch.connection.schema();
         // The watch moves on only once its listener has the changes, which a full heap can prevent.
-        watch.listener.onChanges(changes, watch.names != null ? watch.names : served, () -> addUnread(watch, -bytes));
+        watch.listener.onChanges(
+                changes, watch.names != null ? watch.names : served, decoding, () -> addUnread(watch, -bytes));
         watch.after = changes.through();
         watch.toldOfLoss = false;
         untold.remove(watch);
@@ -308,7 +310,11 @@ public final class Watches {
         long bytes = Reply.Changes.heapBytes(List.of());
         if (unread.hasRoom(watch.unreadBytes.get(), bytes)) {
             Version through = Objects.requireNonNull(watch.after);
-            tell(watch, new Reply.Changes(watch.sequence, watch.target.tableId(), List.of(), through), bytes);
+            tell(
+                    watch,
+                    new Reply.Changes(watch.sequence, watch.target.tableId(), List.of(), through),
+                    bytes,
+                    new Decoding());
         } else {
             untold.remove(watch);
             untold.add(watch);

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 
 /**
  * Watches that are at the same place in the log, so that each entry is read once for them all. It gathers each group's
- * changes into a batch until it is flushed.
+ * changes into batches until it is flushed. Batches that go together wake a listener only once.
  */
 final class Cursor {
     private static final long MOST_HELD_BYTES = 1 << 20;
@@ -34,7 +34,7 @@ final class Cursor {
     private final Output output;
     private final int fewestToHoldFor;
     private final Audience audience = new Audience();
-    private final Map<Group, Batch> held = new LinkedHashMap<>();
+    private final Map<Group, List<Batch>> held = new LinkedHashMap<>();
     private long heldBytes;
 
     /** @param fewestToHoldFor a smaller group of watches is sent its changes at once */
@@ -84,11 +84,11 @@ final class Cursor {
 
     private void gather(Group group, List<Reply.Change> changes, long through) {
         long bytes = Reply.Changes.heapBytes(changes);
-        Batch earlier = held.get(group);
-        if (earlier != null && earlier.bytes + bytes > Reply.Changes.SMALL_BYTES) {
-            send(group);
+        List<Batch> batches = held.computeIfAbsent(group, _ -> new ArrayList<>(1));
+        if (batches.isEmpty() || batches.getLast().bytes + bytes > Reply.Changes.SMALL_BYTES) {
+            batches.add(new Batch());
         }
-        Batch batch = held.computeIfAbsent(group, _ -> new Batch());
+        Batch batch = batches.getLast();
         batch.changes.addAll(changes);
         batch.bytes += bytes;
         batch.through = through;
@@ -109,10 +109,11 @@ final class Cursor {
     }
 
     private void send(Group group) {
-        Batch batch = Objects.requireNonNull(held.remove(group));
-        heldBytes -= batch.bytes;
-        if (!group.watches.isEmpty()) {
-            output.send(List.copyOf(group.watches), batch.changes, batch.through);
+        for (Batch batch : Objects.requireNonNull(held.remove(group))) {
+            heldBytes -= batch.bytes;
+            if (!group.watches.isEmpty()) {
+                output.send(List.copyOf(group.watches), batch.changes, batch.through);
+            }
         }
     }
 
