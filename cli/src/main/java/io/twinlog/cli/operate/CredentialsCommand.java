@@ -10,6 +10,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.command.ClientOptions;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.protocol.Value;
+import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import io.twinlog.server.security.Credential;
@@ -62,7 +63,7 @@ public final class CredentialsCommand {
             throw new IllegalArgumentException("the root credential comes from each node's --root-hash");
         }
         String token = Tokens.generate();
-        Credential credential = new Credential(name, Tokens.hash(token), Rights.parse(rights));
+        Credential credential = new Credential(name, Tokens.hash(token), parse(rights, client));
         Consumer<Transaction> add = tx -> {
             oldTokens(tx, name).forEach(old -> tx.delete(TABLE, old));
             tx.insert(
@@ -83,7 +84,7 @@ public final class CredentialsCommand {
             @Parameters(paramLabel = "RIGHTS", description = RIGHTS_HELP) String rights,
             @Mixin ClientOptions client)
             throws InterruptedException {
-        String granted = Rights.parse(rights).toString();
+        String granted = parse(rights, client).toString();
         takeAway(client, name, tx -> {
             find(tx, name);
             tx.update(TABLE, key(name).and("rights", granted));
@@ -215,6 +216,18 @@ public final class CredentialsCommand {
                 return true;
             });
         }
+    }
+
+    private static Rights parse(String text, ClientOptions client) {
+        Rights rights = Rights.parse(text);
+        if (rights.hasCaps()) {
+            try (Twinlog db = open(client)) {
+                if (db.protocolVersion() < Wire.RELEASE_0_6_VERSION) {
+                    throw new IllegalArgumentException("caps need feature level 5; finish the upgrade first");
+                }
+            }
+        }
+        return rights;
     }
 
     private static Columns key(String name) {

@@ -9,6 +9,11 @@ public interface DiskReader {
     interface Asker {
         boolean isAbandoned();
 
+        /** Credentials take turns at the disk. */
+        default String credential() {
+            return "";
+        }
+
         /** It holds what it fetched before, so it goes first: else a crowd of long requests all get half way. */
         default boolean hasBegun() {
             return false;

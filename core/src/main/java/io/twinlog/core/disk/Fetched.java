@@ -17,6 +17,19 @@ public final class Fetched implements DiskReader.Asker {
     /** Only the loop uses it. */
     private long firstFetchAfter = Long.MAX_VALUE;
 
+    private String credential = "";
+
+    /** Call this before the first fetch. */
+    public Fetched by(String name) {
+        credential = name;
+        return this;
+    }
+
+    @Override
+    public String credential() {
+        return credential;
+    }
+
     public void addAll(List<Found> all) {
         long total = bytes;
         for (Found found : all) {

@@ -1,5 +1,6 @@
 package io.twinlog.core.disk;
 
+import io.twinlog.core.callers.FairQueue;
 import io.twinlog.core.port.Clock;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.state.DiskState;
@@ -11,6 +12,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -86,12 +88,50 @@ public final class StoreReader implements DiskReader {
     }
 
     private static final class Line {
+        private static final long WORK_PER_ITEM = 100;
+
+        /** The items whose turn has come. */
         final Deque<Item> queue = new ArrayDeque<>();
+
+        private final FairQueue<Waiting> turns = new FairQueue<>();
+        private int itemsOutOfTurn;
         final Set<Read> inFlight = new LinkedHashSet<>();
         final int maxInFlight;
 
         Line(int maxInFlight) {
             this.maxInFlight = maxInFlight;
+        }
+
+        void add(List<Item> items) {
+            Waiting fetch = new Waiting(items);
+            fetch.share.belongTo(items.getFirst().fetch.asker.credential());
+            fetch.share.join();
+            itemsOutOfTurn += items.size();
+        }
+
+        int size() {
+            return queue.size() + itemsOutOfTurn;
+        }
+
+        /** Also gives the next fetches their turn. */
+        boolean hasNext() {
+            while (queue.size() < KEYS_PER_READ && !turns.isEmpty()) {
+                Waiting fetch = Objects.requireNonNull(turns.next());
+                fetch.share.charge(WORK_PER_ITEM * fetch.items.size());
+                fetch.share.close();
+                itemsOutOfTurn -= fetch.items.size();
+                queue.addAll(fetch.items);
+            }
+            return !queue.isEmpty();
+        }
+
+        private final class Waiting {
+            final FairQueue<Waiting>.Share share = turns.newShare(this);
+            final List<Item> items;
+
+            Waiting(List<Item> items) {
+                this.items = items;
+            }
         }
     }
 
@@ -119,13 +159,13 @@ public final class StoreReader implements DiskReader {
         for (Wanted one : wanted) {
             rows += trialRows(one);
         }
-        Deque<Item> queue = (rows <= SHORT_FETCH_ROWS ? shortFetches : longFetches).queue;
-        if (queue.size() < MAX_QUEUED) {
+        Line line = rows <= SHORT_FETCH_ROWS ? shortFetches : longFetches;
+        if (line.size() < MAX_QUEUED && !wanted.isEmpty()) {
             Fetch fetch = new Fetch(wanted.size(), asker, done);
             if (asker.hasBegun()) {
-                wanted.reversed().forEach(one -> queue.addFirst(new Item(fetch, one)));
+                wanted.reversed().forEach(one -> line.queue.addFirst(new Item(fetch, one)));
             } else {
-                wanted.forEach(one -> queue.addLast(new Item(fetch, one)));
+                line.add(wanted.stream().map(one -> new Item(fetch, one)).toList());
             }
         }
     }
@@ -142,23 +182,23 @@ public final class StoreReader implements DiskReader {
             List.copyOf(shortFetches.inFlight).forEach(read -> read.end(List.of()));
             List.copyOf(longFetches.inFlight).forEach(read -> read.end(List.of()));
         }
-        int queued = shortFetches.queue.size();
+        int queued = shortFetches.size();
         startReads(shortFetches);
         startReads(longFetches);
         askHelpers();
-        gauge.countStarted(queued - shortFetches.queue.size());
+        gauge.countStarted(queued - shortFetches.size());
     }
 
     private void askHelpers() {
         Deque<Item> queue = shortFetches.queue;
-        if (!queue.isEmpty()) {
+        if (shortFetches.hasNext()) {
             standingSinceNanos = Math.min(standingSinceNanos, clock.nowNanos());
             boolean helped = clock.nowNanos() - standingSinceNanos >= RELIEF_NANOS;
-            while (helped && !queue.isEmpty() && needsMore(queue.getFirst().fetch)) {
+            while (helped && shortFetches.hasNext() && needsMore(queue.getFirst().fetch)) {
                 helped = askHelper(queue);
             }
         }
-        standingSinceNanos = queue.isEmpty() ? Long.MAX_VALUE : standingSinceNanos;
+        standingSinceNanos = shortFetches.hasNext() ? standingSinceNanos : Long.MAX_VALUE;
     }
 
     private boolean askHelper(Deque<Item> queue) {
@@ -167,7 +207,7 @@ public final class StoreReader implements DiskReader {
             return false;
         }
         List<Item> items = new ArrayList<>();
-        while (items.size() < helper.room() && !queue.isEmpty()) {
+        while (items.size() < helper.room() && shortFetches.hasNext()) {
             items.add(queue.removeFirst());
         }
         helper.get(items.stream().map(Item::trial).toList(), answers -> {
@@ -190,7 +230,7 @@ public final class StoreReader implements DiskReader {
         if (item.fetch.asker.hasBegun()) {
             longFetches.queue.addFirst(item);
         } else {
-            longFetches.queue.addLast(item);
+            longFetches.add(List.of(item));
         }
     }
 
@@ -208,11 +248,11 @@ public final class StoreReader implements DiskReader {
 
     @Override
     public long waitNanos() {
-        return gauge.waitNanos(shortFetches.queue.size(), clock.nowNanos());
+        return gauge.waitNanos(shortFetches.size(), clock.nowNanos());
     }
 
     private void startReads(Line line) {
-        while (!line.queue.isEmpty()) {
+        while (line.hasNext()) {
             Wanted first = line.queue.getFirst().wanted;
             byte[] to = first.to();
             if (!needsMore(line.queue.getFirst().fetch)) {

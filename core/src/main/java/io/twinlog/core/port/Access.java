@@ -8,7 +8,11 @@ public interface Access {
     /** Allows everything, for a node that asks for no credentials. */
     Access OPEN = new Unchecked("");
 
-    record Unchecked(String principal) implements Access {
+    record Unchecked(String principal, Caps caps) implements Access {
+        public Unchecked(String principal) {
+            this(principal, Caps.NONE);
+        }
+
         @Override
         public boolean isAdmin() {
             return true;
@@ -41,6 +45,10 @@ public interface Access {
 
     /** Checks a command that has no program. */
     void check(Command command);
+
+    default Caps caps() {
+        return Caps.NONE;
+    }
 
     /** The session has ended. */
     void close();

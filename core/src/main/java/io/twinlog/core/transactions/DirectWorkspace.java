@@ -73,6 +73,7 @@ public final class DirectWorkspace extends WritingWorkspace {
     /** Runs an operation of a transaction that holds locks, which must not hold it up. */
     public @Nullable Failure runAs(@Nullable LockOwner owner, Operation operation, ByteSink result) {
         probe.setOwn(owner);
+        capTables(0);
         setAllowance(Long.MAX_VALUE, true);
         try {
             return run(operation, 0, null, result);

@@ -6,9 +6,11 @@ import io.twinlog.core.memory.TableAccess;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.core.state.Writes;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
 
 /** A workspace on the lock manager, where a run may write and may have to wait. */
 public abstract sealed class WritingWorkspace extends Workspace permits DirectWorkspace, LockingWorkspace {
@@ -27,6 +29,7 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     long writeBytes;
     long growthBytes;
     private boolean putsUsersRows;
+    private long tableCapBytes;
     final KeyRecords keyRecords;
 
     WritingWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows, HeapMeter heap) {
@@ -80,15 +83,33 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
 
     final void countWrite(TableRef table, int keyLength, int valueLength, int oldLength) {
         putsUsersRows = putsUsersRows();
+        boolean grows = false;
         if (!table.onDisk()) {
             long growth = footprint(keyLength, valueLength) - footprint(keyLength, oldLength);
             boolean isRecord = keyRecords.count(table, growth);
             putsUsersRows |= !isRecord && valueLength != Writes.NONE && table.id() >= Schema.FIRST_TABLE_ID;
             growthBytes += growth;
+            grows = growth > 0 && !isRecord;
         }
         writeBytes += (long) keyLength + valueLength + oldLength;
         Failure.checkLimit(++writeCount, Limits.WRITES, "rows and index entries written by a transaction");
         checkSize(writeBytes, Limits.WRITE_BYTES, "bytes of old and new rows written by a transaction");
+        if (tableCapBytes != 0 && grows) {
+            checkCap(table);
+        }
+    }
+
+    /** The size past which later runs may make no memory table grow, or zero. */
+    public final void capTables(long bytes) {
+        tableCapBytes = bytes;
+    }
+
+    private void checkCap(TableRef grown) {
+        Table table = schema().withId(grown.id());
+        if (table != null && growthBytes > 0 && tables.table(table.id()).usedBytes() + growthBytes > tableCapBytes) {
+            throw ErrorCode.MEMORY_FULL.failure("table " + table.name() + " is at this credential's cap of "
+                    + tableCapBytes + " bytes; deletes still work");
+        }
     }
 
     private static long footprint(int keyLength, int valueLength) {

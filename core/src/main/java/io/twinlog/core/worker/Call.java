@@ -25,6 +25,8 @@ final class Call {
     /** A call that has met locks this often takes locks itself, and with them a place in line. */
     private static final int MOST_BLOCKS = 8;
 
+    static final long NOT_BOOKED = Long.MAX_VALUE;
+
     final EncodedCall encoded = new EncodedCall();
 
     Session session;
@@ -80,6 +82,9 @@ final class Call {
 
     /** Whether a stale read has to be current after all. */
     boolean mustBeCurrent;
+
+    /** When the cap on its credential's rate lets it run. */
+    long bookedNanos = NOT_BOOKED;
 
     /** How often it has met a lock. */
     int timesBlocked;
@@ -224,6 +229,7 @@ final class Call {
         program = null;
         prepared = null;
         currentIn = null;
+        bookedNanos = NOT_BOOKED;
         mayHaveRun = takesLocks = large = mustBeCurrent = false;
     }
 }

@@ -6,6 +6,7 @@ import io.twinlog.core.callers.FairQueue;
 import io.twinlog.core.callers.HeapMeter;
 import io.twinlog.core.callers.Line;
 import io.twinlog.core.port.Access;
+import io.twinlog.core.port.Caps;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.transactions.ProgramSource;
 import io.twinlog.core.transactions.SchemaChanges;
@@ -38,6 +39,7 @@ final class Intake {
     /** A turn ends after this many messages that gave the worker nothing to run. */
     private static final int MOST_PASSED = 1024;
 
+    private static final Failure OVER_RATE = ErrorCode.OVERLOADED.failure("the credential is at the cap on its rate");
     private static final Failure TOO_LATE = ErrorCode.TIMED_OUT.failure("its time ran out before it could run");
     /** A call that has waited this long for its turn shows that more is asked for than the cluster can do. */
     private static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -46,6 +48,8 @@ final class Intake {
     private static final long NO_PROGRAM = Long.MIN_VALUE;
 
     final SerialCaller serial = new SerialCaller();
+    Caps caps = Caps.NONE;
+
     private final Session session;
     private final Worker worker;
     private final Workplace place;
@@ -92,6 +96,7 @@ final class Intake {
 
     /** The caller has authenticated. */
     void identify(Access access) {
+        caps = access.caps();
         share.belongTo(access.principal());
     }
 
@@ -201,7 +206,7 @@ final class Intake {
                 } else if (!first && (call.large || !runsHere(call))) {
                     putBack(call);
                     break;
-                } else if (admit(call, first)) {
+                } else if (admit(call, first, nowNanos)) {
                     return call;
                 }
             }
@@ -293,8 +298,17 @@ final class Intake {
     }
 
     /** Returns true if the call is ready to run here. Otherwise it has been dealt with, or the session is stalled. */
-    private boolean admit(Call call, boolean first) {
-        if (first && (call.binding != null || call.encoded.isRead()) && !worker.runner.hasRoom()) {
+    private boolean admit(Call call, boolean first, long nowNanos) {
+        if (call.bookedNanos == Call.NOT_BOOKED) {
+            // One that may have run has been counted before, and must learn its outcome.
+            call.bookedNanos = call.mayHaveRun ? Long.MIN_VALUE : caps.book(nowNanos, call.deadlineNanos);
+        }
+        if (call.bookedNanos >= call.deadlineNanos) {
+            refuse(call, OVER_RATE);
+            return false;
+        }
+        if (call.bookedNanos > nowNanos
+                || (first && (call.binding != null || call.encoded.isRead()) && !worker.runner.hasRoom())) {
             putBack(call);
             stall();
             return false;

@@ -193,7 +193,9 @@ final class ParkedCalls {
             call.session.intake.refuse(call, DISK_BUSY);
             return;
         }
-        Fetched fetched = call.fetched != null ? call.fetched : new Fetched();
+        Fetched fetched = call.fetched != null
+                ? call.fetched
+                : new Fetched().by(call.session.link().principal());
         call.fetched = fetched;
         call.wantedBytes = missed.stream().mapToLong(Wanted::bytes).sum();
         Ticket ticket = new Ticket(call, "a disk read");

@@ -12,6 +12,7 @@ import io.twinlog.core.transactions.Frame;
 import io.twinlog.core.transactions.Frames;
 import io.twinlog.core.transactions.LockingWorkspace;
 import io.twinlog.core.transactions.Workspace;
+import io.twinlog.core.transactions.WritingWorkspace;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -297,6 +298,9 @@ final class Runner {
     private @Nullable Failure run(Call call, Frame frame, Workspace workspace) {
         try {
             allow(call, workspace);
+            if (workspace instanceof WritingWorkspace writing) {
+                writing.capTables(call.session.intake.caps.tableBytes());
+            }
             return workspace.run(
                     call.operation != null ? call.operation : frame, call.encoded.epoch(), call.fetched, result);
         } catch (RuntimeException bug) {

@@ -1,5 +1,6 @@
 package io.twinlog.core.worker;
 
+import io.twinlog.core.callers.FairQueue;
 import io.twinlog.core.callers.Line;
 import io.twinlog.core.callers.Pool;
 import io.twinlog.core.port.Access;
@@ -33,9 +34,6 @@ public final class Session {
 
     /** Room for a hello with the longest token. */
     private static final int FIRST_FRAME_BYTES = 4 * Wire.TOKEN_BYTES;
-
-    /** Sweeps and index builds share the node with the credentials under this name, which none can have. */
-    private static final String OWN_WORK = "_own";
 
     private static final int CLIENT_COUNT_STEP = 256;
     private static final int LEAST_READ_BYTES = 512;
@@ -94,8 +92,8 @@ public final class Session {
     /** Makes a session for the store's own calls, which need no hello. */
     Session(Worker worker, Outlet outlet) {
         this(worker, outlet, Authenticator.OPEN);
-        link = new LoopLink(this, Access.OPEN);
-        identify(new Access.Unchecked(OWN_WORK));
+        link = new LoopLink(this, new Access.Unchecked(FairQueue.OWN_WORK));
+        identify(link.access());
         outbox.sendNoSchema();
     }
 

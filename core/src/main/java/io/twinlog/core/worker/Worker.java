@@ -154,7 +154,7 @@ public final class Worker {
                 intake.endTurn(now);
             }
             inTurn.clear();
-            sleep = queue.isEmpty() ? Long.MAX_VALUE : 0;
+            sleep = queue.waitNanos(place.clock);
         }
         parked.ask();
         sleep = Math.min(sleep, parked.waitNanos(now));
@@ -167,6 +167,7 @@ public final class Worker {
     }
 
     private void fillBatch(long nowNanos) {
+        queue.beginBatch(nowNanos);
         long bytes = 0;
         while (!queue.isEmpty() && !runner.isFull() && bytes < BATCH_BYTES && inTurn.size() < MOST_TURNS) {
             Intake intake = Objects.requireNonNull(queue.next());

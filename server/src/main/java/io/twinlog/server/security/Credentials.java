@@ -2,6 +2,7 @@ package io.twinlog.server.security;
 
 import io.twinlog.core.port.Access;
 import io.twinlog.core.port.Authenticator;
+import io.twinlog.core.port.Caps;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Version;
 import java.util.Comparator;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * A node's copy of the cluster's credentials. The root credential is not among those: it comes from each node's
@@ -23,6 +25,7 @@ public final class Credentials implements Authenticator {
     /** For each credential that has changed unknown to this node's log, the version of that change. */
     private final Map<String, Version> withheld = new HashMap<>();
 
+    private final Map<Credential, Caps> capsInUse = new HashMap<>();
     private List<String> rootHashes = List.of();
     private List<Credential> stored = List.of();
     private Map<String, Credential> byHash = Map.of();
@@ -50,10 +53,18 @@ public final class Credentials implements Authenticator {
             if (withheld.containsKey(credential.name())) {
                 throw ErrorCode.UNAVAILABLE.failure("this node has yet to read a change of the credential");
             }
-            GrantedAccess access = new GrantedAccess(credential, this::forget);
+            GrantedAccess access = new GrantedAccess(
+                    credential,
+                    capsInUse.computeIfAbsent(
+                            withoutToken(credential), _ -> credential.rights().newCaps()),
+                    this::forget);
             revocations.put(access, onRevoked);
             return access;
         }
+    }
+
+    private static Credential withoutToken(Credential credential) {
+        return new Credential(credential.name(), "", credential.rights());
     }
 
     private synchronized void forget(GrantedAccess access) {
@@ -116,6 +127,11 @@ public final class Credentials implements Authenticator {
             return;
         }
         byHash = next;
+        capsInUse
+                .keySet()
+                .retainAll(revocations.keySet().stream()
+                        .map(access -> withoutToken(access.credential()))
+                        .collect(Collectors.toSet()));
         revokeIf(credential -> !credential.equals(next.get(credential.hash())));
     }
 

@@ -1,6 +1,7 @@
 package io.twinlog.server.security;
 
 import io.twinlog.core.port.Access;
+import io.twinlog.core.port.Caps;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -17,12 +18,14 @@ import java.util.function.Consumer;
 /** Holds a connection to its credential's rights. A program is judged by all its steps, on every branch. */
 final class GrantedAccess implements Access {
     private final Credential credential;
+    private final Caps caps;
     private final boolean runsCluster;
     private final Consumer<GrantedAccess> onClose;
 
-    GrantedAccess(Credential credential, Consumer<GrantedAccess> onClose) {
+    GrantedAccess(Credential credential, Caps caps, Consumer<GrantedAccess> onClose) {
         this.credential = credential;
         this.runsCluster = credential.rights().runsCluster();
+        this.caps = caps;
         this.onClose = onClose;
     }
 
@@ -33,6 +36,11 @@ final class GrantedAccess implements Access {
     @Override
     public String principal() {
         return credential.name();
+    }
+
+    @Override
+    public Caps caps() {
+        return caps;
     }
 
     @Override

@@ -1,26 +1,38 @@
 package io.twinlog.server.security;
 
+import io.twinlog.core.port.Caps;
 import io.twinlog.protocol.Failure;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a credential may do, written as grants such as {@code read:users,write:conn*,admin:*}. A node holds those of every credential, so
+ * What a credential may do, written as grants such as {@code read:users,write:conn*,admin:*}, and the caps {@code rate:N} and {@code table-mib:N}. A node holds those of every credential, so
  * they are kept as that text, which takes a fifth of the room of an object for each grant.
  */
 public final class Rights {
     public static final int MAX_GRANTS = 256;
 
     private static final Pattern GRANT = Pattern.compile("(read|write|admin):(\\*|[A-Za-z0-9][\\w.-]{0,127}\\*?)");
+    private static final String RATE = "rate";
+    private static final String TABLE_MIB = "table-mib";
+    private static final Pattern CAP = Pattern.compile("(" + RATE + "|" + TABLE_MIB + "):(.*)");
     private static final String EVERYTHING = "admin:*";
-    static final Rights ALL = new Rights(EVERYTHING);
+    static final Rights ALL = new Rights(EVERYTHING, Map.of());
 
     private final String text;
 
-    private Rights(String text) {
+    private final Map<String, Integer> caps;
+
+    private Rights(String text, Map<String, Integer> caps) {
+        this.caps = caps;
         this.text = text;
     }
 
@@ -37,12 +49,35 @@ public final class Rights {
     }
 
     public static Rights parse(String text) {
-        List<String> grants =
-                Arrays.stream(text.split(",", -1)).map(Rights::checkedGrant).toList();
+        List<String> grants = new ArrayList<>();
+        Map<String, Integer> caps = new HashMap<>();
+        for (String part : text.split(",", -1)) {
+            Matcher cap = CAP.matcher(part.strip());
+            if (!cap.matches()) {
+                grants.add(checkedGrant(part));
+            } else if (!cap.group(2).matches("[1-9][0-9]{0,8}")
+                    || caps.put(cap.group(1), Integer.valueOf(cap.group(2))) != null) {
+                throw new IllegalArgumentException(
+                        Failure.quote(part) + ": a cap is given once, with a whole number from 1 to 999999999");
+            }
+        }
+        if (grants.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "caps replace no grants; give those too, as in write:conn*," + text.strip());
+        }
         if (grants.size() > MAX_GRANTS) {
             throw new IllegalArgumentException(grants.size() + " grants; the limit is " + MAX_GRANTS);
         }
-        return new Rights(String.join(",", grants));
+        return new Rights(String.join(",", grants), Map.copyOf(caps));
+    }
+
+    /** A node of 0.5.0 cannot read such rights. */
+    public boolean hasCaps() {
+        return !caps.isEmpty();
+    }
+
+    Caps newCaps() {
+        return new Caps(caps.getOrDefault(RATE, 0), (long) caps.getOrDefault(TABLE_MIB, 0) << 20);
     }
 
     private static String checkedGrant(String text) {
@@ -91,7 +126,7 @@ public final class Rights {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Rights rights && text.equals(rights.text);
+        return other instanceof Rights rights && text.equals(rights.text) && caps.equals(rights.caps);
     }
 
     @Override
@@ -101,6 +136,9 @@ public final class Rights {
 
     @Override
     public String toString() {
-        return text;
+        Stream<String> capped = caps.entrySet().stream()
+                .map(cap -> cap.getKey() + ":" + cap.getValue())
+                .sorted();
+        return Stream.concat(Stream.of(text), capped).collect(Collectors.joining(","));
     }
 }

@@ -19,7 +19,9 @@ import io.twinlog.protocol.Value;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,5 +151,30 @@ class RightsTest {
     @ValueSource(strings = {"", "read", "own:t", "read:", "read:a*b", "read:_credentials", "read:t,"})
     void aGrantThatMakesNoSenseIsNamed(String text) {
         assertThatThrownBy(() -> Rights.parse(text)).hasMessageContaining("is not read, write or admin");
+    }
+
+    @Test
+    void capsGrantNothingAndSurviveTheirText() {
+        Random random = new Random(1);
+        for (int round = 0; round < 200; round++) {
+            int number = 1 + random.nextInt(999_999_999);
+            List<String> parts =
+                    new ArrayList<>(List.of("rate:" + number, " table-mib:" + number, "read:a", "write:b*"));
+            Collections.shuffle(parts, random);
+            Rights rights = Rights.parse(String.join(",", parts));
+            assertThat(Rights.parse(rights.toString())).isEqualTo(rights).isNotEqualTo(Rights.parse("read:a,write:b*"));
+            assertThat(rights.newCaps().tableBytes()).isEqualTo((long) number << 20);
+            assertThat(rights.allows(Rights.Level.READ, Integer.toString(number)))
+                    .isFalse();
+            assertThat(rights.allows(Rights.Level.WRITE, "bb")).isTrue();
+        }
+    }
+
+    @Test
+    void aBadCapIsNamed() {
+        for (String bad : List.of("rate:0", "rate:-1", "rate:1k", "rate:", "table-mib:9999999999", "rate:1,rate:2")) {
+            assertThatThrownBy(() -> Rights.parse("read:a," + bad)).hasMessageContaining("a cap is given once");
+        }
+        assertThatThrownBy(() -> Rights.parse("rate:5")).hasMessageContaining("give those too");
     }
 }
