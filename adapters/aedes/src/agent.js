@@ -75,24 +75,28 @@ export class Agent {
    * Fails with a {@link Refusal}.
    * @param {Message} fields those of an `admit`
    * @param {() => void} close closes the client's connection
+   * @param {() => boolean} hasLeft a client that has left is not sent, since it might displace its own next connection
    * @returns {Promise<Connection>}
    */
-  admit(fields, close) {
+  admit(fields, close, hasLeft) {
     return new Promise((resolve, reject) => {
-      const timeout = setTimeout(() => {
+      const giveUp = () => {
         this.#admissions.delete(send);
         reject(new Refusal({ code: "unavailable", message: "Twinlog's agent did not answer in time" }));
-      }, this.#timeoutMs).unref();
+      };
+      const timeout = setTimeout(giveUp, this.#timeoutMs).unref();
       const send = () =>
-        this.#link.send({ op: "admit", ...fields }, (answer) => {
-          clearTimeout(timeout);
-          const isWanted = this.#admissions.delete(send);
-          if (answer.error) return reject(new Refusal(answer.error));
-          const connection = new Connection(answer, close);
-          this.#connections.set(connection.id, connection);
-          if (isWanted) resolve(connection);
-          else this.release(connection);
-        });
+        hasLeft()
+          ? giveUp()
+          : this.#link.send({ op: "admit", ...fields }, (answer) => {
+              clearTimeout(timeout);
+              const isWanted = this.#admissions.delete(send);
+              if (answer.error) return reject(new Refusal(answer.error));
+              const connection = new Connection(answer, close);
+              this.#connections.set(connection.id, connection);
+              if (isWanted) resolve(connection);
+              else this.release(connection);
+            });
       this.#admissions.add(send);
       send();
     });

@@ -111,7 +111,11 @@ class Admissions {
       cleanStart: client.clean,
       keepSession: !client.clean,
     };
-    const connection = await this.#agent.admit(request, () => this.#close(client));
+    const connection = await this.#agent.admit(
+      request,
+      () => this.#close(client),
+      () => client.closed,
+    );
     if (client.conn.destroyed) this.#agent.release(connection);
     else client.conn.once("close", () => this.#agent.release(connection));
     if (connection.hasStaleSession) await this.#discardSession(client);

@@ -38,7 +38,7 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int MOST_LINE_BYTES = 1 << 20;
 
     /** Past this, the socket is not read until some have been answered. */
-    private static final int MOST_OPEN_REQUESTS = 8192;
+    private static final int MOST_OPEN_REQUESTS = 4096;
 
     /** An adapter that leaves more unread is cut off. */
     private static final int MOST_UNREAD_BYTES = 256 << 20;
@@ -198,6 +198,7 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
         /** Completes on the agent's thread once the adapter has its answer, so that no event comes first. Null if it was refused. */
         private final CompletableFuture<@Nullable Connection> answered = new CompletableFuture<>();
 
+        private String connectionId = "";
         private boolean isClosed;
 
         Device(Tickets tickets) {
@@ -215,12 +216,12 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
                                 "this broker's agent did not issue the ticket in this cluster"));
                 return;
             }
-            String connection = earlier.standing().connection();
+            connectionId = earlier.standing().connection();
             when(
-                    everyones.take(connection, this).thenCompose(_ -> broker.resume(earlier, this)),
+                    everyones.take(connectionId, this).thenCompose(_ -> broker.resume(earlier, this)),
                     resumed -> accept(resumed, id),
                     error -> {
-                        everyones.forget(connection, this);
+                        everyones.forget(connectionId, this);
                         answered.complete(null);
                         refuse(id, error);
                     });
@@ -230,15 +231,16 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
             when(
                     admission,
                     admitted -> {
-                        var _ = everyones.take(admitted.id(), this);
+                        connectionId = admitted.id();
+                        var _ = everyones.take(connectionId, this);
                         accept(admitted, id);
                     },
                     error -> refuse(id, error));
         }
 
         private void accept(Connection connection, JsonNode id) {
-            devices.put(connection.id(), this);
-            answer(id, Messages.admitted(connection, tickets.issue(connection.resumption())));
+            devices.put(connectionId, this);
+            answer(id, Messages.admitted(connectionId, connection, tickets.issue(connection.resumption())));
             answered.complete(connection);
             if (!channel.isActive()) {
                 var _ = release(false);
@@ -252,11 +254,11 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
                 return answered;
             }
             isClosed = true;
-            devices.remove(connection.id(), this);
+            devices.remove(connectionId, this);
             if (isCutOff) {
                 connection.confirmClosed();
             }
-            return everyones.release(connection).whenComplete((_, _) -> everyones.forget(connection.id(), this));
+            return everyones.release(connection).whenComplete((_, _) -> everyones.forget(connectionId, this));
         }
 
         @Override
@@ -268,7 +270,7 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
         public void onClose(Why why) {
             tell(connection -> {
                 isClosed = true;
-                out.write(Messages.close(connection, why));
+                out.write(Messages.close(connectionId, connection, why));
             });
         }
 

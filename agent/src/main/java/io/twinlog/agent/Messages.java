@@ -113,9 +113,9 @@ final class Messages {
         };
     }
 
-    static Json.Output admitted(Connection connection, String ticket) {
+    static Json.Output admitted(String id, Connection connection, String ticket) {
         return out -> {
-            out.writeStringField("connection", connection.id());
+            out.writeStringField("connection", id);
             out.writeStringField("ticket", ticket);
             Owner displaced = connection.displaced().orElse(null);
             if (displaced == null) {
@@ -151,10 +151,10 @@ final class Messages {
         };
     }
 
-    static Json.Output close(Connection connection, Why why) {
+    static Json.Output close(String id, Connection connection, Why why) {
         return out -> {
             out.writeStringField("event", "close");
-            out.writeStringField("connection", connection.id());
+            out.writeStringField("connection", id);
             out.writeStringField("why", Json.label(why));
             if (why == Why.USER) {
                 write("publish", connection.rights().publish(), out);

@@ -16,9 +16,9 @@ import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
 
 /**
- * Sends an agent admissions at a fixed rate, and times each from when it was due. Most take an ID over, and each loser is
+ * Sends an agent admissions at a fixed rate, and times each from when it was due. Each that is displaced is
  * released. With the argument {@code users} it prints the users, for {@code twinlog users import - --format emqx}. Otherwise
- * the arguments are the socket, the agent's process ID, the rate and the seconds.
+ * the arguments are the socket, the agent's process ID, the rate, the seconds, and how many client IDs each user has.
  */
 final class AdmissionBenchmark {
     private static final int USERS = 100_000;
@@ -29,10 +29,12 @@ final class AdmissionBenchmark {
     private final long start = System.nanoTime();
     private final long rate;
     private final long total;
+    private final int idsOfAUser;
     private long wrongAnswers;
     private long unavailable;
 
-    private AdmissionBenchmark(long rate, long seconds) {
+    private AdmissionBenchmark(long rate, long seconds, int idsOfAUser) {
+        this.idsOfAUser = idsOfAUser;
         this.rate = rate;
         this.total = rate * seconds;
     }
@@ -50,7 +52,8 @@ final class AdmissionBenchmark {
         ProcessHandle agent = ProcessHandle.of(Long.parseLong(arguments[1])).orElseThrow();
         long cpuBefore = agent.info().totalCpuDuration().orElseThrow().toNanos();
         try (SocketChannel socket = SocketChannel.open(UnixDomainSocketAddress.of(arguments[0]))) {
-            AdmissionBenchmark run = new AdmissionBenchmark(Long.parseLong(arguments[2]), Long.parseLong(arguments[3]));
+            AdmissionBenchmark run = new AdmissionBenchmark(
+                    Long.parseLong(arguments[2]), Long.parseLong(arguments[3]), Integer.parseInt(arguments[4]));
             BufferedReader in =
                     new BufferedReader(Channels.newReader(socket, ISO_8859_1.newDecoder(), 1 << 16), 1 << 16);
             run.send(
@@ -75,8 +78,9 @@ final class AdmissionBenchmark {
                 // A hundredth of the devices make a tenth of the connections.
                 int user = (int) (USERS * Math.pow(random.nextDouble(), 2));
                 String password = id % WRONG_PASSWORD_EVERY == 0 ? "wrong" : keyOf(user);
-                out.write("{\"id\":" + id + ",\"op\":\"admit\",\"client\":\"device-" + user + "\",\"user\":\"user-"
-                        + user + "\",\"password\":\"" + password + "\"}\n");
+                out.write("{\"id\":" + id + ",\"op\":\"admit\",\"client\":\"device-" + user + "-"
+                        + random.nextInt(idsOfAUser) + "\",\"user\":\"user-" + user + "\",\"password\":\"" + password
+                        + "\"}\n");
             }
             for (String loser = losers.poll(); loser != null; loser = losers.poll()) {
                 out.write("{\"id\":-1,\"op\":\"release\"," + loser + "}\n");

@@ -1,5 +1,6 @@
 package io.twinlog.broker;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -11,9 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -32,13 +31,14 @@ final class BatchedReads<K, V> {
     private final Function<List<K>, CompletableFuture<List<V>>> table;
     private final BiConsumer<List<K>, List<V>> onAnswer;
     private final Set<K> followed;
-    private final ScheduledExecutorService thread;
+    private final TaskThread thread;
     private final Map<K, CompletableFuture<V>> unsent = new HashMap<>();
     private final Set<K> urgent = new LinkedHashSet<>();
     private final Set<K> patient = new LinkedHashSet<>();
     private final Set<K> inFlight = new HashSet<>();
     private Iterator<K> round = Collections.emptyIterator();
     private int batches;
+    private boolean isSendDue;
     private long pauseMillis = FIRST_PAUSE_MILLIS;
 
     /**
@@ -49,7 +49,7 @@ final class BatchedReads<K, V> {
             Function<List<K>, CompletableFuture<List<V>>> table,
             BiConsumer<List<K>, List<V>> onAnswer,
             Set<K> followed,
-            ScheduledExecutorService thread) {
+            TaskThread thread) {
         this.followed = followed;
         this.table = table;
         this.onAnswer = onAnswer;
@@ -60,7 +60,11 @@ final class BatchedReads<K, V> {
     CompletableFuture<V> read(K name, boolean isUrgent) {
         CompletableFuture<V> answer = unsent.computeIfAbsent(name, first -> new CompletableFuture<>());
         (isUrgent ? urgent : patient).add(name);
-        send();
+        if (!isSendDue) {
+            // The tasks that are already waiting may add their names to the batch.
+            isSendDue = true;
+            thread.execute(this::send);
+        }
         return answer;
     }
 
@@ -90,6 +94,7 @@ final class BatchedReads<K, V> {
     }
 
     private void send() {
+        isSendDue = false;
         while (batches < MOST_BATCHES) {
             List<K> names = Stream.concat(urgent.stream(), patient.stream())
                     .filter(name -> !inFlight.contains(name))
@@ -132,7 +137,7 @@ final class BatchedReads<K, V> {
     private void endAfterAPause(List<K> names) {
         long millis = ThreadLocalRandom.current().nextLong(pauseMillis / 2, pauseMillis);
         pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
-        var unused = thread.schedule(() -> end(names), millis, TimeUnit.MILLISECONDS);
+        thread.after(Duration.ofMillis(millis), () -> end(names));
     }
 
     private void end(List<K> names) {

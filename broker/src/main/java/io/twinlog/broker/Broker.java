@@ -158,8 +158,8 @@ public final class Broker implements AutoCloseable {
      */
     public CompletableFuture<Connection> admit(Request request, ConnectionListener listener) {
         CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
-        Connection connection = begin(
-                new Connection(this, request, Login.Kind.PASSWORD, System.currentTimeMillis(), listener, handedOver));
+        Connection connection = begin(new Connection(
+                this, request, Login.Kind.PASSWORD_ONCE, System.currentTimeMillis(), listener, handedOver));
         return handOver(
                 connection,
                 connection

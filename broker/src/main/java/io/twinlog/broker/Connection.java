@@ -49,6 +49,9 @@ public final class Connection {
     private volatile boolean hasStaleSession;
     private volatile Sessions.Holders sessions = Sessions.Holders.NONE;
 
+    /** Belongs to {@link Kicks}. */
+    Chain<Connection>.@Nullable Link amongKickable;
+
     // The rest is guarded by this object.
     private final Map<Subject, ConnectionCounts.Place> places = new HashMap<>(0);
     /** What its row was written from. Null until it has asked for its ID. */
@@ -179,7 +182,9 @@ public final class Connection {
     private synchronized CompletableFuture<?> count(Attachment open, boolean isConnected) {
         Login.Grant grant = login.grant;
         Map<Subject, Long> limits = grant == null ? Map.of() : grant.row().limits();
-        if (released == null) {
+        if (limits.isEmpty() && places.isEmpty()) {
+            return CompletableFuture.completedFuture(true);
+        } else if (released == null) {
             for (Subject subject : List.copyOf(places.keySet())) {
                 if (!limits.containsKey(subject)) {
                     Objects.requireNonNull(places.remove(subject)).giveBack();

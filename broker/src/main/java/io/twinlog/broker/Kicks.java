@@ -22,12 +22,13 @@ import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.registry.Standing;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +44,8 @@ final class Kicks {
     private final Twinlog db;
     private final String table;
     private final Map<String, Version> kicked = new ConcurrentHashMap<>();
-    private final Map<String, List<Connection>> connections = new ConcurrentHashMap<>();
+    /** Each chain, with its links, is touched only within the map's own computations. */
+    private final Map<String, Chain<Connection>> connections = new ConcurrentHashMap<>();
 
     Kicks(Twinlog db, String tables) {
         this.db = db;
@@ -104,7 +106,12 @@ final class Kicks {
     private void note(Row kick) {
         String clientId = kick.getString("client");
         kicked.merge(clientId, versionIn(kick), BinaryOperator.maxBy(Version::compareTo));
-        connections.getOrDefault(clientId, List.of()).forEach(this::check);
+        List<Connection> ofClient = new ArrayList<>();
+        connections.computeIfPresent(clientId, (id, all) -> {
+            ofClient.addAll(all.copy());
+            return all;
+        });
+        ofClient.forEach(this::check);
     }
 
     /** A row that somebody else has written may have none. */
@@ -119,10 +126,11 @@ final class Kicks {
 
     /** {@link #check} it next, since its kick may have come first. */
     void follow(Connection admitted) {
-        connections.merge(
-                admitted.clientId(),
-                List.of(admitted),
-                (older, one) -> Stream.concat(older.stream(), one.stream()).toList());
+        connections.compute(admitted.clientId(), (id, older) -> {
+            Chain<Connection> all = older == null ? new Chain<>() : older;
+            admitted.amongKickable = all.add(admitted);
+            return all;
+        });
     }
 
     void check(Connection admitted) {
@@ -132,11 +140,11 @@ final class Kicks {
     }
 
     void forget(Connection released) {
-        connections.computeIfPresent(
-                released.clientId(),
-                (id, all) -> all.size() == 1
-                        ? null
-                        : all.stream().filter(other -> !other.equals(released)).toList());
+        connections.computeIfPresent(released.clientId(), (id, all) -> {
+            Objects.requireNonNull(released.amongKickable).remove();
+            released.amongKickable = null;
+            return all.isEmpty() ? null : all;
+        });
     }
 
     /** If this fails, the record stays until its time is up. */

@@ -22,6 +22,8 @@ public final class Login {
     /** What a login needs of its user's row. Once a row has accepted its password, it needs that from then on. */
     enum Kind {
         PASSWORD,
+        /** The same, for a broker that holds on to the login, and so has no use for {@link Logins#rolesInUse}. */
+        PASSWORD_ONCE,
         /** The hash that has accepted the password before, whose {@link #fingerprint} a resumed connection has in its place. */
         SAME_HASH,
         ENABLED,
@@ -51,6 +53,11 @@ public final class Login {
 
     final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
 
+    /** Null unless it is among its user's logins. */
+    Logins.@Nullable Account account;
+
+    Chain<Login>.@Nullable Link link;
+
     /** Null once the login has ended. */
     @Nullable
     Listener listener;
@@ -76,8 +83,8 @@ public final class Login {
         this.listener = listener;
     }
 
-    boolean hasPassword() {
-        return kind != Kind.SAME_HASH && kind != Kind.ENABLED;
+    boolean isFoundByPassword() {
+        return kind != Kind.PASSWORD_ONCE && kind != Kind.SAME_HASH && kind != Kind.ENABLED;
     }
 
     /** Fails if Twinlog does not answer, or the password cannot be checked now. */

@@ -9,6 +9,7 @@ import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,10 +19,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -46,18 +43,32 @@ public final class Logins implements AutoCloseable {
         }
     }
 
+    /** A login that may still be waiting for its first read. */
+    private record Unread(Login login, long deadline) {}
+
+    private record PasswordInUse(String user, String fingerprint) {
+        /** A broker may keep a password only as text, even if the client sent other bytes. */
+        PasswordInUse(String user, byte[] password) {
+            this(user, PasswordHash.fingerprint(new String(password, UTF_8).getBytes(UTF_8)));
+        }
+    }
+
     /** A user that has logins. */
-    private static final class Account {
-        final Set<Login> logins = new HashSet<>(2);
-        /** How many accepted logins have each password, by its {@link #textOf text}. */
-        final Map<String, Integer> inUse = new ConcurrentHashMap<>(1);
+    static final class Account {
+        final Chain<Login> logins = new Chain<>();
 
         volatile User row = User.MISSING;
     }
 
-    private final ScheduledThreadPoolExecutor thread =
-            new ScheduledThreadPoolExecutor(1, Logins::newThread, new ThreadPoolExecutor.DiscardPolicy());
+    private final TaskThread thread = new TaskThread(Logins::newThread);
+    /** In the order of their deadlines, so that one timer serves them all. */
+    private final ArrayDeque<Unread> unread = new ArrayDeque<>();
+
+    private boolean isTimerSet;
     private final Map<String, Account> accounts = new ConcurrentHashMap<>();
+    /** How many accepted logins have each password. */
+    private final Map<PasswordInUse, Integer> inUse = new ConcurrentHashMap<>();
+
     private final BatchedReads<String, User> reads;
     /** The users in use that each role and tenant has. */
     private final Map<Subject, Set<String>> members = new HashMap<>();
@@ -76,8 +87,7 @@ public final class Logins implements AutoCloseable {
         this.passwords = passwords;
         this.onNewRows = onNewRows;
         this.times = times;
-        thread.setRemoveOnCancelPolicy(true);
-        var unused = after(times.round, this::stepRound);
+        thread.after(times.round, this::stepRound);
     }
 
     static Thread newThread(Runnable task) {
@@ -122,7 +132,7 @@ public final class Logins implements AutoCloseable {
     /** The user's roles, with no wait, if an open connection has this password. */
     public Optional<Set<String>> rolesInUse(String user, String password) {
         return Optional.ofNullable(accounts.get(user))
-                .filter(account -> account.inUse.containsKey(textOf(password.getBytes(UTF_8))))
+                .filter(account -> inUse.containsKey(new PasswordInUse(user, password.getBytes(UTF_8))))
                 .map(account -> account.row.roles());
     }
 
@@ -148,7 +158,8 @@ public final class Logins implements AutoCloseable {
 
     private Account enter(Login login) {
         Account account = accounts.computeIfAbsent(login.user, first -> new Account());
-        account.logins.add(login);
+        login.account = account;
+        login.link = account.logins.add(login);
         return account;
     }
 
@@ -159,22 +170,45 @@ public final class Logins implements AutoCloseable {
 
     private void check(Login login) {
         Account account = enter(login);
-        Future<?> timeout =
-                after(times.read, () -> fail(login, new TimeoutException("Twinlog did not answer in time")));
+        unread.add(new Unread(login, System.nanoTime() + times.read.toNanos()));
+        failOverdueReads();
         var unused = reads.read(login.user, true).whenComplete((row, error) -> {
-            timeout.cancel(false);
             if (error != null) {
                 fail(login, error);
             } else {
-                login.firstRead.complete(row);
+                login.firstRead.complete(account.row);
                 judge(login, account);
             }
         });
     }
 
+    private void failOverdueReads() {
+        long now = System.nanoTime();
+        for (Unread first = unread.peek(); first != null; first = unread.peek()) {
+            if (first.login.firstRead.isDone()) {
+                unread.remove();
+            } else if (now - first.deadline >= 0) {
+                fail(first.login, new TimeoutException("Twinlog did not answer in time"));
+            } else {
+                setTimer(Duration.ofNanos(first.deadline - now));
+                return;
+            }
+        }
+    }
+
+    private void setTimer(Duration pause) {
+        if (!isTimerSet) {
+            isTimerSet = true;
+            thread.after(pause, () -> {
+                isTimerSet = false;
+                failOverdueReads();
+            });
+        }
+    }
+
     private void stepRound() {
         reads.stepRound();
-        var unused = after(times.round, this::stepRound);
+        thread.after(times.round, this::stepRound);
     }
 
     private void setRow(String user, Account account, User row) {
@@ -206,7 +240,7 @@ public final class Logins implements AutoCloseable {
 
     private void judgeAll(Account account, User former) {
         boolean lostARole = !account.row.roles().containsAll(former.roles());
-        for (Login login : List.copyOf(account.logins)) {
+        for (Login login : account.logins.copy()) {
             if (lostARole && login.grant != null) {
                 refuse(login, Verdict.BAD_USER);
             } else if (login.firstRead.isDone()) {
@@ -241,25 +275,24 @@ public final class Logins implements AutoCloseable {
         User row = account.row;
         if (login.match != null) {
             login.match = null;
-            var unused = after(times.rehash, () -> {
+            thread.after(times.rehash, () -> {
                 if (login.match == null) {
                     refuse(login, Verdict.BAD_USER);
                 }
             });
         }
-        var unused = passwords
-                .find(row.passwords(), login.password)
-                .whenCompleteAsync(
-                        (found, error) -> {
-                            if (login.listener == null || !account.row.equals(row)) {
-                                return;
-                            } else if (error != null) {
-                                fail(login, error);
-                            } else {
-                                conclude(login, account, found);
-                            }
-                        },
-                        thread);
+        CompletableFuture<Optional<PasswordHash>> check = passwords.find(row.passwords(), login.password);
+        var unused = check.whenCompleteAsync(
+                (found, error) -> {
+                    if (login.listener == null || !account.row.equals(row)) {
+                        return;
+                    } else if (error != null) {
+                        fail(login, error);
+                    } else {
+                        conclude(login, account, found);
+                    }
+                },
+                check.isDone() ? Runnable::run : thread);
     }
 
     private void conclude(Login login, Account account, Optional<PasswordHash> match) {
@@ -276,8 +309,8 @@ public final class Logins implements AutoCloseable {
         } else if (login.clientId != null && !row.mayUse(login.clientId)) {
             refuse(login, Verdict.BAD_ID);
         } else {
-            if (login.grant == null && login.hasPassword()) {
-                account.inUse.merge(textOf(login.password), 1, Integer::sum);
+            if (login.grant == null && login.isFoundByPassword()) {
+                inUse.merge(new PasswordInUse(login.user, login.password), 1, Integer::sum);
             }
             login.match = match.orElse(null);
             grant(login, row, login.match);
@@ -323,12 +356,16 @@ public final class Logins implements AutoCloseable {
 
     private void remove(Login login) {
         login.listener = null;
-        Account account = accounts.get(login.user);
-        if (account == null || !account.logins.remove(login)) {
+        Account account = login.account;
+        if (account == null) {
             return;
         }
-        if (login.grant != null && login.hasPassword()) {
-            account.inUse.computeIfPresent(textOf(login.password), (text, count) -> count == 1 ? null : count - 1);
+        Objects.requireNonNull(login.link).remove();
+        login.account = null;
+        login.link = null;
+        if (login.grant != null && login.isFoundByPassword()) {
+            inUse.computeIfPresent(
+                    new PasswordInUse(login.user, login.password), (text, count) -> count == 1 ? null : count - 1);
         }
         if (account.logins.isEmpty()) {
             accounts.remove(login.user);
@@ -337,18 +374,9 @@ public final class Logins implements AutoCloseable {
         }
     }
 
-    /** A broker may keep a password only as text, even if the client sent other bytes. */
-    private static String textOf(byte[] password) {
-        return PasswordHash.fingerprint(new String(password, UTF_8).getBytes(UTF_8));
-    }
-
-    private Future<?> after(Duration pause, Runnable task) {
-        return thread.schedule(task, pause.toNanos(), TimeUnit.NANOSECONDS);
-    }
-
     @Override
     public void close() {
-        thread.shutdownNow();
+        thread.stop();
         passwords.close();
     }
 }

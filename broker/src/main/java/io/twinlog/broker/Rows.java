@@ -9,7 +9,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Value;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -57,11 +57,12 @@ final class Rows {
 
     /** The items of a list with commas. */
     static List<String> items(@Nullable String list) {
-        return list == null
-                ? List.of()
-                : Arrays.stream(list.split(",", -1))
-                        .map(String::strip)
-                        .filter(item -> !item.isEmpty())
-                        .toList();
+        List<String> items = new ArrayList<>(2);
+        for (String item : (list == null ? "" : list).split(",", -1)) {
+            if (!item.isBlank()) {
+                items.add(item.strip());
+            }
+        }
+        return items;
     }
 }

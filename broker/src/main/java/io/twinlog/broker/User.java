@@ -40,7 +40,7 @@ record User(
     }
 
     boolean isEntitledTo(String clientId) {
-        return clientIds.stream().anyMatch(pattern -> pattern.matches(clientId));
+        return !clientIds.isEmpty() && clientIds.stream().anyMatch(pattern -> pattern.matches(clientId));
     }
 
     Rights rights(String name, @Nullable String clientId) {

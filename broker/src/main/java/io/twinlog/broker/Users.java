@@ -214,10 +214,10 @@ public final class Users {
 
     private List<PasswordHash> passwordsIn(Row row) {
         List<String> hashes = items(row, "keyHash");
-        List<PasswordHash> passwords = hashes.stream()
-                .flatMap(text -> PasswordHash.parse(text).stream())
-                .limit(MOST_PASSWORDS)
-                .toList();
+        List<PasswordHash> passwords = new ArrayList<>(1);
+        for (int i = 0; i < hashes.size() && passwords.size() < MOST_PASSWORDS; i++) {
+            PasswordHash.parse(hashes.get(i)).ifPresent(passwords::add);
+        }
         if (passwords.size() < hashes.size()) {
             warnings.accept("The keyHash of " + Failure.quote(row.getString("name")) + " in " + table
                     + " has an entry that is ignored, since it is no hash of a known form or comes after the first "

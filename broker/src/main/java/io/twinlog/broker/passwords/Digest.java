@@ -16,6 +16,7 @@ enum Digest {
     SHA512("SHA-512", 64);
 
     private final String algorithm;
+    private final String label = name().toLowerCase(Locale.ROOT);
     final int bytes;
 
     Digest(String algorithm, int bytes) {
@@ -28,7 +29,7 @@ enum Digest {
     }
 
     String label() {
-        return name().toLowerCase(Locale.ROOT);
+        return label;
     }
 
     MessageDigest create() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -51,9 +52,9 @@ public final class PasswordChecks implements AutoCloseable {
     /** The cheapest of the hashes that matches. It fails at once if too many checks are waiting. */
     public CompletableFuture<Optional<PasswordHash>> find(List<PasswordHash> hashes, byte[] password) {
         CompletableFuture<Optional<PasswordHash>> found = CompletableFuture.completedFuture(Optional.empty());
-        for (PasswordHash hash : hashes.stream()
-                .sorted(Comparator.comparingInt(PasswordHash::cost))
-                .toList()) {
+        List<PasswordHash> byCost = new ArrayList<>(hashes);
+        byCost.sort(Comparator.comparingInt(PasswordHash::cost));
+        for (PasswordHash hash : byCost) {
             found = found.thenCompose(earlier -> earlier.isPresent()
                     ? CompletableFuture.completedFuture(earlier)
                     : check(hash, password).thenApply(matches -> matches ? Optional.of(hash) : Optional.empty()));
