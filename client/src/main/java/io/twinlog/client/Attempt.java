@@ -69,6 +69,9 @@ final class Attempt {
     /** For its transaction's first hot row. It takes no second, so it never waits for one while it holds locks. */
     private RowTurns.@Nullable Turn turn;
 
+    /** The reads that its transaction has lost a fight over, which stay hot for it whatever others find. */
+    private List<Integer> contended = List.of();
+
     /** Whether its transaction has so many steps that it must wait for one of the {@link LongTurns} before it takes locks. */
     private boolean isLong;
 
@@ -91,6 +94,7 @@ final class Attempt {
     Attempt next() {
         Attempt following = new Attempt(calls, asked, ticket, age, next);
         following.turn = turn;
+        following.contended = contended;
         following.isLong = isLong;
         return following;
     }
@@ -154,7 +158,7 @@ final class Attempt {
         int row = HotRows.hash(read, unchecked.size() + Math.min(writeCount, 1));
         if (read.statement().mayWrite()) {
             return underLocks(Ending.CONTINUE, piece);
-        } else if (client.hotRows.contains(row, client.timing) && canWait(reads)) {
+        } else if (isHot(row) && canWait(reads)) {
             return turn != null ? readHotRow(writes, read) : awaitTurn(row, writes, read);
         }
         // A client's only caller starts with a current read, since it has probably just written. That read costs a
@@ -187,6 +191,10 @@ final class Attempt {
             }
         });
         return answer;
+    }
+
+    private boolean isHot(int row) {
+        return client.hotRows.contains(row, client.timing) || (!contended.isEmpty() && contended.contains(row));
     }
 
     /** Earlier reads may have changed during a long wait. Finding that out at the commit would waste the row's time too. */
@@ -288,6 +296,13 @@ final class Attempt {
                 && last.steps().isEmpty()) {
             // A single current read is serializable by itself, so it needs no commit.
             return answered(currentRead);
+        }
+        if (turn != null
+                && !wantsLocks
+                && heldWrites.isEmpty()
+                && !last.statement().mayWrite()) {
+            // It has held up the row's writers for nothing, and so would the next run of its function.
+            client.hotRows.remove(turn.row);
         }
         boolean oneShot =
                 locked == null && (isFree(last) || (!wantsLocks && last.steps().isEmpty()));
@@ -404,10 +419,13 @@ final class Attempt {
             return;
         }
         heldWrites.addAll(last.steps());
+        contended = new ArrayList<>();
         for (int place = 0; place < sent.size(); place++) {
             Piece piece = sent.get(place).piece();
             if (!piece.statement().mayWrite() && Overlap.mayChange(heldWrites, piece.steps())) {
-                client.hotRows.add(HotRows.hash(piece, place), client.timing);
+                int row = HotRows.hash(piece, place);
+                contended.add(row);
+                client.hotRows.add(row, client.timing);
             }
         }
     }

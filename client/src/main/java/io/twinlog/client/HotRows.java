@@ -21,6 +21,10 @@ final class HotRows {
         marks.set(Math.floorMod(hash, SLOTS), new Mark(hash, timing.now() + REMEMBERED_NANOS));
     }
 
+    void remove(int hash) {
+        marks.updateAndGet(Math.floorMod(hash, SLOTS), mark -> mark != null && mark.hash == hash ? null : mark);
+    }
+
     boolean contains(int hash, Timing timing) {
         Mark mark = marks.get(Math.floorMod(hash, SLOTS));
         return mark != null && mark.hash == hash && timing.now() < mark.untilNanos;

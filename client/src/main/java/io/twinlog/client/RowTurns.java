@@ -16,7 +16,7 @@ final class RowTurns {
 
     /** One transaction's turn at one row, which lasts through all its attempts. */
     static final class Turn extends TurnLine.Turn {
-        private final int row;
+        final int row;
 
         private Turn(Client client, int row, Call.Terms terms) {
             super(client, terms);

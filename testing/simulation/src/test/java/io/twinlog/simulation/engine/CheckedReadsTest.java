@@ -324,6 +324,40 @@ class CheckedReadsTest extends EngineScenario {
     }
 
     @Test
+    void aClientWithManyCallersBeginsWithAStaleReadForASecond() {
+        OpenTransaction first = open();
+        await(rewriteB(db, () -> {}));
+        await(first.commit());
+
+        assertThat(runsOfOneReadThatAWriteFollows()).isEqualTo(2);
+        cluster.runFor(SECOND);
+        assertThat(runsOfOneReadThatAWriteFollows()).isOne();
+    }
+
+    /** Only a stale read is checked, and so fails. */
+    private int runsOfOneReadThatAWriteFollows() {
+        int[] runs = {0};
+        await(db.transactAsync(tx -> {
+            runs[0]++;
+            return tx.getAsync(MEMORY, id("d")).thenCompose(_ -> increment(db, "d", MEMORY));
+        }));
+        return runs[0];
+    }
+
+    @Test
+    void aFunctionThatLocksAHotRowAndWritesNothingStopsQueueingForIt() {
+        await(allOf(many(3, _ -> rewriteB(db, () -> {}))));
+        cluster.runFor(50 * MILLISECOND);
+
+        for (int locks : List.of(1, 0)) {
+            OpenTransaction reader = open();
+            await(reader.tx().getForUpdateAsync(MEMORY, id("b")));
+            assertThat(status(manager()).locks()).isEqualTo(locks);
+            await(reader.commit());
+        }
+    }
+
+    @Test
     void manyTransactionsOnOneRowLoseNoUpdate() {
         await(allOf(many(
                 200,
