@@ -9,10 +9,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -56,6 +59,8 @@ class StatusPageTest {
                 http.tx(put).ok();
             }
 
+            findDevices(browser, http);
+
             cluster.kill(others.get(1));
             await(browser, "//*[@id='may-lose'][.='no']");
             await(browser, "//tr[td='" + others.get(1) + "'][td='refusing']");
@@ -64,6 +69,27 @@ class StatusPageTest {
         } finally {
             browser.quit();
         }
+    }
+
+    private static void findDevices(ChromeDriver browser, Http http) {
+        await(browser, "//*[@id='tables']/tr[td='t'][td='memory'][td='1']");
+        http.send("PUT", "/v1/tables/mqtt_clients", """
+                {"storage": "memory", "ordered": false, "key": ["id"], "columns": [{"name": "id", "type": "string"},
+                 {"name": "broker", "type": "string"}, {"name": "connection", "type": "string"}]}""").ok();
+        String put = "{\"op\": \"put\", \"table\": \"mqtt_clients\", \"quiet\": true, \"row\": {\"id\": \"%s\", \"broker\": \"b%d\"}}";
+        http.tx(put.formatted("<i>odd</i>", 0) + IntStream.range(0, 30).mapToObj(n -> "," + put.formatted("dev-" + n, n % 2)).collect(Collectors.joining())).ok();
+        await(browser, "//*[@id='registry'][not(@hidden)]");
+
+        browser.findElement(By.cssSelector("#brokers-form button")).click();
+        await(browser, "//*[@id='brokers'][tr[td='b0'][td='16']][tr[td='b1'][td='15']]");
+        WebElement wanted = browser.findElement(By.id("wanted"));
+        wanted.sendKeys("dev-\n");
+        await(browser, "//*[@id='devices-note'][.='The first 20']");
+        wanted.sendKeys("1\n");
+        await(browser, "//*[@id='devices'][count(tr)=1]/tr[td='dev-1'][td='b1']");
+        wanted.clear();
+        wanted.sendKeys("<i>\n");
+        await(browser, "//*[@id='devices']/tr[td='<i>odd</i>']");
     }
 
     private static void await(ChromeDriver browser, String path) {

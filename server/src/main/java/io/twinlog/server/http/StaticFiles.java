@@ -3,6 +3,7 @@ package io.twinlog.server.http;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,8 +16,9 @@ final class StaticFiles {
     static void addTo(Router router) {
         add(router, "/", "status.html", "text/html");
         add(router, "/status.css", "status.css", "text/css");
-        add(router, "/status.js", "status.js", "text/javascript");
-        add(router, "/plot.js", "plot.js", "text/javascript");
+        for (String script : List.of("status.js", "page.js", "plot.js", "tables.js")) {
+            add(router, "/" + script, script, "text/javascript");
+        }
         add(router, "/v1/openapi.yaml", "openapi.yaml", "application/yaml");
     }
 

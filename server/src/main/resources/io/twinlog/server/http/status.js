@@ -1,27 +1,15 @@
+import { ask, byId, show, tableRow } from "./page.js";
 import { plot, SPAN_MS } from "./plot.js";
+import { refreshTables } from "./tables.js";
 
 const PERIOD_MS = 1000;
 const NOTICE_MS = 30 * 24 * 3600 * 1000;
-const byId = (id) => document.getElementById(id);
 const isUp = (role) => role === "voter" || role === "leader";
 const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
 const mebibytes = (bytes) => `${Math.round(bytes / 2 ** 20).toLocaleString("en")} MiB`;
-let token = "";
+let rowCounts = new Map();
 let samples = [];
 let previous = null;
-
-// Everything from the node goes into the page as text, never as markup.
-function show(id, textContent, className) {
-  Object.assign(byId(id), { textContent }, className && { className });
-}
-
-async function get(path) {
-  const headers = token ? { Authorization: `Bearer ${token}` } : {};
-  const response = await fetch(path, { headers, cache: "no-store", signal: AbortSignal.timeout(3 * PERIOD_MS) });
-  const body = await response.json();
-  if (!response.ok) throw Object.assign(new Error(body.error.message), { status: response.status });
-  return body;
-}
 
 function seatRow(seat, status) {
   const heard = seat.contact === "heard";
@@ -29,17 +17,13 @@ function seatRow(seat, status) {
     [role, role === "leader" ? "good" : isUp(role) ? "" : "warn"],
     [heard ? lag.toLocaleString("en") : "–", "number"],
   ];
-  const row = document.createElement("tr");
-  for (const [textContent, className] of [
+  return tableRow([
     [seat.name + (seat.name === status.node ? " (this node)" : ""), ""],
     [seat.address + (Object.hasOwn(status.links.racks, seat.name) ? ` in ${status.links.racks[seat.name]}` : ""), ""],
     [seat.contact + (Object.hasOwn(status.troubleBySeat, seat.name) ? `: ${status.troubleBySeat[seat.name]}` : ""), heard ? "" : "bad"],
     ...group(seat.disk, seat.diskLag),
     ...group(seat.memory, seat.memoryLag),
-  ]) {
-    Object.assign(row.insertCell(), { textContent, className });
-  }
-  return row;
+  ]);
 }
 
 function showCertificate(expiresAt) {
@@ -75,6 +59,7 @@ function showStatus(status) {
   show("seats-up", `${running.length} of ${status.seats.length} seats running${voting}${changing}`);
   show("memory", mebibytes(status.memory.tableBytes));
   show("memory-note", `of ${mebibytes(status.memory.tableLimitBytes)}; the memory log takes ${mebibytes(status.memory.logBytes)}`);
+  rowCounts = new Map(Object.entries(status.memory.rows));
   byId("seats").replaceChildren(...status.seats.map((seat) => seatRow(seat, status)));
 }
 
@@ -110,7 +95,7 @@ function sample(time, activity) {
 
 async function refreshStatus() {
   try {
-    showStatus(await get("v1/status"));
+    showStatus(await ask("v1/status"));
     Object.assign(byId("facts"), { hidden: false, className: "" });
     byId("login").hidden = true;
   } catch (error) {
@@ -121,21 +106,18 @@ async function refreshStatus() {
 }
 
 async function refreshPlots() {
-  const activity = await get("v1/activity").catch(() => null);
+  const activity = await ask("v1/activity").catch(() => null);
   const time = performance.now();
   samples = [...samples.filter((old) => time - old.time < SPAN_MS), sample(time, activity)];
   plot(byId("rate"), samples, ["succeeded", "failed"]);
   plot(byId("latency"), samples, ["p50", "p99"]);
 }
 
-async function repeat(action) {
+async function repeat(action, periodMs = PERIOD_MS) {
   await action();
-  setTimeout(repeat, PERIOD_MS, action);
+  setTimeout(repeat, periodMs, action, periodMs);
 }
 
-byId("login").addEventListener("submit", (event) => {
-  event.preventDefault();
-  token = byId("token").value.trim();
-});
 await repeat(refreshStatus);
 repeat(refreshPlots);
+repeat(() => refreshTables(rowCounts).catch(() => null), 3 * PERIOD_MS);
