@@ -76,8 +76,13 @@ class StatusPageTest {
         http.send("PUT", "/v1/tables/mqtt_clients", """
                 {"storage": "memory", "ordered": false, "key": ["id"], "columns": [{"name": "id", "type": "string"},
                  {"name": "broker", "type": "string"}, {"name": "connection", "type": "string"}]}""").ok();
-        String put = "{\"op\": \"put\", \"table\": \"mqtt_clients\", \"quiet\": true, \"row\": {\"id\": \"%s\", \"broker\": \"b%d\"}}";
-        http.tx(put.formatted("<i>odd</i>", 0) + IntStream.range(0, 30).mapToObj(n -> "," + put.formatted("dev-" + n, n % 2)).collect(Collectors.joining())).ok();
+        String put =
+                "{\"op\": \"put\", \"table\": \"mqtt_clients\", \"quiet\": true, \"row\": {\"id\": \"%s\", \"broker\": \"b%d\"}}";
+        http.tx(put.formatted("<i>odd</i>", 0)
+                        + IntStream.range(0, 30)
+                                .mapToObj(n -> "," + put.formatted("dev-" + n, n % 2))
+                                .collect(Collectors.joining()))
+                .ok();
         await(browser, "//*[@id='registry'][not(@hidden)]");
 
         browser.findElement(By.cssSelector("#brokers-form button")).click();

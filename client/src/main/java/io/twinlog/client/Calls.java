@@ -11,7 +11,9 @@ import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.program.Step;
 import io.twinlog.protocol.wire.RequestEncoder;
+import io.twinlog.protocol.wire.Wire;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -171,6 +173,7 @@ record Calls(
 
     private final class Submission extends Call implements Runnable, Warmable {
         private final Callback callback;
+        private final boolean needsLevel5;
 
         Submission(
                 Command command,
@@ -180,6 +183,7 @@ record Calls(
                 Callback callback) {
             super(command, statement, hasEffect, terms);
             this.callback = callback;
+            this.needsLevel5 = statement != null && statement.protocolVersion() > Wire.LOWEST_VERSION;
         }
 
         @Override
@@ -200,6 +204,8 @@ record Calls(
             boolean fits = client.backlog.add(weight());
             if (bytes() > Limits.REQUEST_BYTES) {
                 refuse(ErrorCode.TOO_LARGE, bytes() + " bytes in a request; the limit is " + Limits.REQUEST_BYTES);
+            } else if (needsLevel5 && client.catalog.protocolVersion() == Wire.LOWEST_VERSION) {
+                refuse(ErrorCode.INCOMPATIBLE, Step.Selection.NEEDS_LEVEL);
             } else if (!fits && !isRenewal()) {
                 driver().executeSoon(core()::onOverflow);
                 refuse(

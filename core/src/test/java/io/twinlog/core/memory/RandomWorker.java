@@ -128,20 +128,28 @@ final class RandomWorker implements AutoCloseable {
         byte[] after = whole ? key : null;
         int limit = 1 + random.nextInt(random.nextBoolean() ? 3 : 100);
         List<byte[]> rows = new ArrayList<>();
-        int outcome = access.scan(table, from, to, after, random.nextBoolean(), (row, keyLength, valueLength) -> {
+        RowVisitor visitor = (row, keyLength, valueLength) -> {
             rows.add(Arrays.copyOf(row, keyLength));
             rows.add(Arrays.copyOfRange(row, keyLength, keyLength + valueLength));
             return rows.size() < 2 * limit;
-        });
+        };
+        boolean descends = to != null && checked.kind != CheckedTable.Kind.HASHED_BY_KEY && random.nextInt(3) == 0;
+        int outcome = descends
+                ? access.scanDescending(table, from, to, visitor)
+                : access.scan(table, from, to, after, random.nextBoolean(), visitor);
         call.add(() -> {
             List<byte[]> expected = new ArrayList<>();
-            for (Map.Entry<byte[], byte[]> row :
-                    checked.model.tailMap(key, !whole).entrySet()) {
-                if (expected.size() == 2 * limit || (to != null && !checked.isBelow(row.getKey(), to))) {
+            var inRange = checked.model.tailMap(key, !whole).entrySet().iterator();
+            List<Map.Entry<byte[], byte[]>> found = new ArrayList<>();
+            while (inRange.hasNext() && (descends || found.size() < limit)) {
+                Map.Entry<byte[], byte[]> row = inRange.next();
+                if (to != null && !checked.isBelow(row.getKey(), to)) {
                     break;
                 }
-                expected.addAll(List.of(row.getKey(), row.getValue()));
+                found.add(row);
             }
+            (descends ? found.reversed() : found)
+                    .stream().limit(limit).forEach(row -> expected.addAll(List.of(row.getKey(), row.getValue())));
             assertArrayEquals(expected.toArray(byte[][]::new), rows.toArray(byte[][]::new));
         });
         return outcome != BUSY;
