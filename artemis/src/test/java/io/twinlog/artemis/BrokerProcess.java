@@ -42,6 +42,7 @@ final class BrokerProcess implements AutoCloseable {
         process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx1g",
+                        "-Dorg.slf4j.simpleLogger.log.org.apache.activemq.audit=off",
                         "-cp",
                         CLASS_PATH,
                         "-Dbroker.name=" + name,

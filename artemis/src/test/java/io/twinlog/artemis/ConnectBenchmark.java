@@ -73,7 +73,7 @@ final class ConnectBenchmark {
             Steps puts = new Steps();
             for (String name : names.subList(first, first + 1000)) {
                 String hash = hashed
-                        ? inArtemis.get(name).replaceAll("ENC\\((.*)\\)", "pbkdf2-sha1:$1")
+                        ? inArtemis.get(name).replaceAll("ENC\\((.*:.{40})[^:]*\\)", "pbkdf2-sha1:$1")
                         : PasswordHash.fingerprint(name.getBytes(UTF_8));
                 puts.put(
                                 "mqtt_users",
@@ -110,7 +110,7 @@ final class ConnectBenchmark {
         for (Socket device : fleet) {
             byte[] answer = device.getInputStream().readNBytes(ACCEPTED.length);
             if (!Arrays.equals(answer, ACCEPTED)) {
-                throw new IllegalStateException("the broker answered " + Arrays.toString(answer) + "\n" + broker.log());
+                throw new IllegalStateException("the broker answered " + Arrays.toString(answer));
             }
         }
         String figures = "%s %5d ms, %5d ms of processor time"
