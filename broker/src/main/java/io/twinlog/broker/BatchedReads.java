@@ -74,6 +74,11 @@ final class BatchedReads<K, V> {
         }
     }
 
+    /** Whether a read of it has yet to be sent. */
+    boolean isDue(K name) {
+        return unsent.containsKey(name);
+    }
+
     void repeatThoseInFlight() {
         List.copyOf(inFlight).forEach(name -> readAgain(name, false));
     }

@@ -1,7 +1,6 @@
 package io.twinlog.broker;
 
 import io.twinlog.broker.passwords.PasswordChecks;
-import io.twinlog.broker.policy.Subject;
 import io.twinlog.client.Options;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
@@ -111,6 +110,7 @@ public final class Broker implements AutoCloseable {
         this.policies = new Policies(settings.tables, warningsNowAndThen());
         this.logins = new Logins(
                 names -> users.find(db, names),
+                users::latestRead,
                 new PasswordChecks(Logins::newThread),
                 settings.onNewUsers,
                 Logins.Times.withTimeout(db.timeout()));
@@ -288,19 +288,10 @@ public final class Broker implements AutoCloseable {
         }
         Kicks started = new Kicks(client, settings.tables);
         kicks = started;
+        UserNews news = new UserNews(logins);
         Stream<TableWatch> watches = Stream.of(
-                new TableWatch(
-                        client,
-                        users.table(),
-                        List.of(),
-                        change -> logins.onChange(change.row().getString("name")),
-                        logins::onMissedChanges),
-                new TableWatch(
-                        client,
-                        policies.table(),
-                        List.of(),
-                        change -> logins.onChange(new Subject(change.row().getString("subject"))),
-                        logins::onMissedChanges),
+                news.watch(client, users),
+                news.watch(client, policies),
                 started.watch(),
                 // No subject is empty, so this one tells only of a drop.
                 new TableWatch(

@@ -6,8 +6,10 @@ import io.twinlog.broker.Login.Kind;
 import io.twinlog.broker.Login.Verdict;
 import io.twinlog.broker.passwords.PasswordChecks;
 import io.twinlog.broker.passwords.PasswordHash;
+import io.twinlog.broker.policy.Policy;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
+import io.twinlog.protocol.Version;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -22,13 +24,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one rule for a broker: a connection lives only while its user's row accepts its password and client ID, and has every
  * role that it has had. It also keeps each login's rights current. Safe on any thread.
  *
- * <p>Only the answer of a read decides, so an outage revokes nothing. News of a change merely says whom to read next.
+ * <p>Only the answer of a read revokes, so an outage revokes nothing. News of a user's change merely says whom to read next.
  */
 public final class Logins implements AutoCloseable {
     /**
@@ -58,6 +61,8 @@ public final class Logins implements AutoCloseable {
         final Chain<Login> logins = new Chain<>();
 
         volatile User row = User.MISSING;
+        /** The row was read no later than this. */
+        Version readBy = Version.ZERO;
     }
 
     private final TaskThread thread = new TaskThread(Logins::newThread);
@@ -73,6 +78,7 @@ public final class Logins implements AutoCloseable {
     /** The users in use that each role and tenant has. */
     private final Map<Subject, Set<String>> members = new HashMap<>();
 
+    private final Supplier<Version> latestRead;
     private final PasswordChecks passwords;
     private final Consumer<Set<String>> onNewRows;
     private final Times times;
@@ -80,10 +86,12 @@ public final class Logins implements AutoCloseable {
     /** @param onNewRows hears of users that have changed or come into use, before any of their logins is accepted or revoked */
     Logins(
             Function<List<String>, CompletableFuture<List<User>>> table,
+            Supplier<Version> latestRead,
             PasswordChecks passwords,
             Consumer<Set<String>> onNewRows,
             Times times) {
         this.reads = new BatchedReads<>(table, this::onAnswer, accounts.keySet(), thread);
+        this.latestRead = latestRead;
         this.passwords = passwords;
         this.onNewRows = onNewRows;
         this.times = times;
@@ -140,20 +148,36 @@ public final class Logins implements AutoCloseable {
         thread.execute(() -> reads.readAgain(user, true));
     }
 
-    void onChange(Subject policy) {
-        policy.asUser()
-                .ifPresentOrElse(
-                        this::onChange,
-                        () -> thread.execute(() -> {
-                            // Those may be new, and in the group.
-                            reads.repeatThoseInFlight();
-                            (policy.equals(Subject.ALL) ? accounts.keySet() : members.getOrDefault(policy, Set.of()))
-                                    .forEach(user -> reads.readAgain(user, false));
-                        }));
+    /**
+     * Each change of a user from before these must have been told already.
+     *
+     * @param first the version of the earliest of them
+     */
+    void onNewPolicies(Map<Subject, Policy> ofGroups, Version first) {
+        thread.execute(() -> {
+            // Those may be new, and in one of the groups.
+            reads.repeatThoseInFlight();
+            for (Subject group : ofGroups.keySet()) {
+                List.copyOf(group.equals(Subject.ALL) ? accounts.keySet() : members.getOrDefault(group, Set.of()))
+                        .forEach(user -> update(user, ofGroups, first));
+            }
+        });
+    }
+
+    private void update(String user, Map<Subject, Policy> ofGroups, Version first) {
+        Account account = Objects.requireNonNull(accounts.get(user));
+        if (reads.isDue(user) || account.readBy.compareTo(first) >= 0) {
+            // Its row and these policies may be of different moments.
+            reads.readAgain(user, false);
+        } else {
+            User former = account.row;
+            account.row = former.with(ofGroups);
+            judgeAll(account, former);
+        }
     }
 
     void onMissedChanges() {
-        onChange(Subject.ALL);
+        thread.execute(() -> accounts.keySet().forEach(user -> reads.readAgain(user, false)));
     }
 
     private Account enter(Login login) {
@@ -227,7 +251,11 @@ public final class Logins implements AutoCloseable {
         Map<String, User> former = new HashMap<>();
         for (int i = 0; i < users.size(); i++) {
             Account account = accounts.get(users.get(i));
-            if (account != null && !account.row.equals(rows.get(i))) {
+            if (account == null) {
+                continue;
+            }
+            account.readBy = latestRead.get();
+            if (!account.row.equals(rows.get(i))) {
                 former.put(users.get(i), account.row);
                 setRow(users.get(i), account, rows.get(i));
             }

@@ -3,6 +3,7 @@ package io.twinlog.broker;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -10,10 +11,25 @@ import java.util.function.Consumer;
 /**
  * Watches a table until its client is closed, and begins again whenever the watch ends.
  *
+ * @param onProgress hears that no change up to a version is still to come
  * @param onMissedChanges also runs after each start
  */
 record TableWatch(
-        Twinlog db, String table, List<Value> prefix, Consumer<WatchEvent.Change> onChange, Runnable onMissedChanges) {
+        Twinlog db,
+        String table,
+        List<Value> prefix,
+        Consumer<WatchEvent.Change> onChange,
+        Consumer<Version> onProgress,
+        Runnable onMissedChanges) {
+    TableWatch(
+            Twinlog db,
+            String table,
+            List<Value> prefix,
+            Consumer<WatchEvent.Change> onChange,
+            Runnable onMissedChanges) {
+        this(db, table, prefix, onChange, through -> {}, onMissedChanges);
+    }
+
     /** Completes after the first try. */
     CompletableFuture<Boolean> start() {
         return watch(0);
@@ -33,6 +49,7 @@ record TableWatch(
     private void onEvent(WatchEvent event) {
         if (event instanceof WatchEvent.Changes batch) {
             batch.changes().forEach(onChange);
+            onProgress.accept(batch.through());
         } else {
             onMissedChanges.run();
         }

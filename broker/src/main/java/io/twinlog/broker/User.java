@@ -6,8 +6,10 @@ import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
 import io.twinlog.broker.policy.TopicPattern;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * What a user's row and its policies allow, all at one moment.
  *
  * @param clientIds empty if the user may have any ID that no other user is using
- * @param policies those of the user, its roles, its tenant and all
- * @param limits the most connections of the user and of its tenant, where they have a limit
+ * @param policies those of the user, its roles, its tenant and all, where they have one
  */
 record User(
         State state,
@@ -24,16 +25,15 @@ record User(
         Set<String> roles,
         @Nullable String tenant,
         List<ClientIdPattern> clientIds,
-        List<Policy> policies,
-        Map<Subject, Long> limits) {
+        Map<Subject, Policy> policies) {
     enum State {
         MISSING,
         DISABLED,
         ENABLED
     }
 
-    static final User MISSING = new User(State.MISSING, List.of(), Set.of(), null, List.of(), List.of(), Map.of());
-    static final User DISABLED = new User(State.DISABLED, List.of(), Set.of(), null, List.of(), List.of(), Map.of());
+    static final User MISSING = new User(State.MISSING, List.of(), Set.of(), null, List.of(), Map.of());
+    static final User DISABLED = new User(State.DISABLED, List.of(), Set.of(), null, List.of(), Map.of());
 
     boolean mayUse(String clientId) {
         return clientIds.isEmpty() || isEntitledTo(clientId);
@@ -45,8 +45,33 @@ record User(
 
     Rights rights(String name, @Nullable String clientId) {
         return state == State.ENABLED
-                ? Rights.of(new TopicPattern.Names(name, clientId, tenant), roles, policies)
+                ? Rights.of(new TopicPattern.Names(name, clientId, tenant), roles, List.copyOf(policies.values()))
                 : Rights.NONE;
+    }
+
+    /** The most connections of the user and of its tenant, where they have a limit. */
+    Map<Subject, Long> limits() {
+        Map<Subject, Long> limits = new HashMap<>();
+        policies.forEach((subject, policy) -> {
+            if (policy.maxConnections() != null
+                    && (subject.asUser().isPresent() || (tenant != null && subject.equals(Subject.tenant(tenant))))) {
+                limits.put(subject, policy.maxConnections());
+            }
+        });
+        return limits;
+    }
+
+    /** The same user, with those of the policies that are of its groups. */
+    User with(Map<Subject, Policy> ofGroups) {
+        if (ofGroups.isEmpty() || state != State.ENABLED) {
+            return this;
+        }
+        Map<Subject, Policy> all = new HashMap<>(policies);
+        for (Subject group : groups()) {
+            Optional.ofNullable(ofGroups.get(group)).ifPresent(policy -> all.put(group, policy));
+        }
+        all.values().removeIf(Policy.NONE::equals);
+        return new User(state, passwords, roles, tenant, clientIds, Map.copyOf(all));
     }
 
     List<Subject> groups() {

@@ -21,6 +21,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Version;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,9 +29,12 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -56,6 +60,7 @@ public final class Users {
     /** So that a group's users share one copy. */
     private final LoadingCache<Row, Policy> groupPolicies;
 
+    private final AtomicReference<Version> latestRead = new AtomicReference<>(Version.ZERO);
     private volatile Set<Subject> likelyGroups = Set.of(Subject.ALL);
 
     /** @param tables what the tables' names start with */
@@ -89,6 +94,11 @@ public final class Users {
                                 : CompletableFuture.failedFuture(error)));
     }
 
+    /** No user that it has given is of a later version. */
+    Version latestRead() {
+        return Objects.requireNonNull(latestRead.get());
+    }
+
     /** One user for each name, with every change that was acknowledged before this call. */
     CompletableFuture<List<User>> find(Twinlog db, List<String> names) {
         return names.stream().allMatch(StandardCharsets.UTF_8.newEncoder()::canEncode)
@@ -108,6 +118,7 @@ public final class Users {
                     if (error != null) {
                         return findAfter(error, db, names);
                     }
+                    latestRead.accumulateAndGet(result.version(), BinaryOperator.maxBy(Version::compareTo));
                     List<User> users = batch.usersIn(result);
                     if (groups.containsAll(batch.needed)) {
                         return CompletableFuture.completedFuture(users);
@@ -169,7 +180,7 @@ public final class Users {
             for (int i = 0; i < rows.size(); i++) {
                 Policy own = policies.read(result.row(ownPolicies.get(i)));
                 User user = result.row(rows.get(i))
-                        .map(row -> read(row, own, shared))
+                        .map(row -> read(row, own).with(shared))
                         .orElse(User.MISSING);
                 needed.addAll(user.groups());
                 users.add(user);
@@ -178,7 +189,7 @@ public final class Users {
         }
     }
 
-    private User read(Row row, Policy own, Map<Subject, Policy> shared) {
+    private User read(Row row, Policy own) {
         if (row.isNull("enabled") || !row.getBoolean("enabled")) {
             return User.DISABLED;
         }
@@ -186,30 +197,23 @@ public final class Users {
         String tenant = Optional.ofNullable(Rows.text(row, TENANT))
                 .filter(name -> !name.isEmpty())
                 .orElse(null);
-        List<Policy> all = new ArrayList<>(List.of(own));
         for (Subject group : User.groupsOf(roles, tenant)) {
             if (group.key().length() > LONGEST_GROUP) {
                 warnings.accept("The user " + Failure.quote(row.getString("name"))
                         + " is refused, since a role or its tenant has too long a name");
                 return User.DISABLED;
             }
-            all.add(shared.getOrDefault(group, Policy.NONE));
         }
-        all.removeIf(Policy.NONE::equals);
-        Map<Subject, Long> limits = new HashMap<>();
-        Optional.ofNullable(own.maxConnections())
-                .ifPresent(most -> limits.put(Subject.user(row.getString("name")), most));
-        Optional.ofNullable(tenant)
-                .map(Subject::tenant)
-                .ifPresent(subject -> limits.compute(
-                        subject,
-                        (same, none) ->
-                                shared.getOrDefault(subject, Policy.NONE).maxConnections()));
         List<ClientIdPattern> clientIds = Rows.items(Rows.text(row, CLIENT_IDS)).stream()
                 .map(ClientIdPattern::parse)
                 .toList();
         return new User(
-                User.State.ENABLED, passwordsIn(row), roles, tenant, clientIds, List.copyOf(all), Map.copyOf(limits));
+                User.State.ENABLED,
+                passwordsIn(row),
+                roles,
+                tenant,
+                clientIds,
+                own.equals(Policy.NONE) ? Map.of() : Map.of(Subject.user(row.getString("name")), own));
     }
 
     private List<PasswordHash> passwordsIn(Row row) {

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.broker.Login.Verdict;
 import io.twinlog.broker.passwords.PasswordChecks;
 import io.twinlog.broker.passwords.PasswordHash;
+import io.twinlog.broker.policy.Policy;
+import io.twinlog.broker.policy.Subject;
 import io.twinlog.launcher.Waiting;
+import io.twinlog.protocol.Version;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -138,7 +141,6 @@ class LoginsTest {
                 Set.of("devices"),
                 null,
                 List.of(ClientIdPattern.parse("meter-*")),
-                List.of(),
                 Map.of()));
         pump.revoked.join();
         assertThat(connect("ada", KEY).login.verdict.join()).isEqualTo(Verdict.BAD_ID);
@@ -173,6 +175,32 @@ class LoginsTest {
         assertThat(logins.rolesInUse("ada", new String(key, UTF_8))).contains(Set.of("devices"));
     }
 
+    @Test
+    void aRolesNewPolicyNeedsNoReadButNeverOvertakesAChangeOfTheUser() {
+        Policy nothing = new Policy(Policy.Rules.NOTHING, Policy.Rules.NOTHING, null);
+        rows.put("bob", user(HASH, "devices"));
+        Login changed = accepted().login;
+        Login unchanged = connect("bob", KEY).login;
+        unchanged.verdict.join();
+        network = new CompletableFuture<>();
+        UserNews news = new UserNews(logins);
+        Version version = new Version(1, 7);
+
+        news.onPolicy(version, Subject.role("devices"), nothing);
+        news.onPoliciesThrough(version);
+        change(user(HASH, "devices", "new").with(Map.of(Subject.role("devices"), nothing)));
+        news.onUsersThrough(version);
+
+        Waiting.until(() -> !unchanged.rights().mayPublish("news"), NEVER);
+        logins.openDormant("behind-that-task", KEY, () -> {}).firstRead.join();
+        assertThat(changed.rights().mayPublish("news"))
+                .as("until its own change is read")
+                .isTrue();
+        network.complete(true);
+        Waiting.until(() -> !changed.rights().mayPublish("news"), NEVER);
+        assertThat(changed.rights().roles()).contains("new");
+    }
+
     private List<Connection> fleet() {
         IntStream.range(0, 1000).forEach(number -> rows.put("user" + number, user(HASH)));
         List<Connection> fleet =
@@ -188,7 +216,7 @@ class LoginsTest {
     }
 
     private Logins logins(PasswordChecks passwords, Logins.Times times) {
-        return new Logins(this::read, passwords, changed -> {}, times);
+        return new Logins(this::read, () -> Version.ZERO, passwords, changed -> {}, times);
     }
 
     private CompletableFuture<List<User>> read(List<String> names) {
@@ -216,6 +244,6 @@ class LoginsTest {
     }
 
     private static User user(PasswordHash hash, String... roles) {
-        return new User(User.State.ENABLED, List.of(hash), Set.of(roles), null, List.of(), List.of(), Map.of());
+        return new User(User.State.ENABLED, List.of(hash), Set.of(roles), null, List.of(), Map.of());
     }
 }

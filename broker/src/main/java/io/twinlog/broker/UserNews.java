@@ -1,0 +1,90 @@
+package io.twinlog.broker;
+
+import io.twinlog.broker.policy.Policy;
+import io.twinlog.broker.policy.Subject;
+import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.Version;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.stream.Collectors;
+
+/**
+ * Tells the logins what the watches on the users and the policies bring. Safe on any thread.
+ *
+ * <p>A group may have too many users to read them all again within a second, so its new policy is passed on as it is. That waits
+ * until both watches have passed the change. By then the logins know which users have changed before it.
+ */
+final class UserNews {
+    private record GroupChange(Version version, Subject group, Policy policy) {}
+
+    private final Logins logins;
+    private final Queue<GroupChange> waiting = new ArrayDeque<>();
+    private Version usersThrough = Version.ZERO;
+    private Version policiesThrough = Version.ZERO;
+
+    UserNews(Logins logins) {
+        this.logins = logins;
+    }
+
+    TableWatch watch(Twinlog db, Users users) {
+        return new TableWatch(
+                db,
+                users.table(),
+                List.of(),
+                change -> logins.onChange(change.row().getString("name")),
+                this::onUsersThrough,
+                this::onMissedChanges);
+    }
+
+    TableWatch watch(Twinlog db, Policies policies) {
+        return new TableWatch(
+                db,
+                policies.table(),
+                List.of(),
+                change -> onPolicy(
+                        change.version(),
+                        new Subject(change.row().getString("subject")),
+                        policies.read(Optional.ofNullable(change.newRow()))),
+                this::onPoliciesThrough,
+                this::onMissedChanges);
+    }
+
+    synchronized void onPolicy(Version version, Subject subject, Policy policy) {
+        subject.asUser()
+                .ifPresentOrElse(logins::onChange, () -> waiting.add(new GroupChange(version, subject, policy)));
+    }
+
+    synchronized void onUsersThrough(Version version) {
+        usersThrough = version;
+        passOn();
+    }
+
+    synchronized void onPoliciesThrough(Version version) {
+        policiesThrough = version;
+        passOn();
+    }
+
+    private void passOn() {
+        List<GroupChange> due = new ArrayList<>();
+        while (!waiting.isEmpty()
+                && waiting.element().version.compareTo(usersThrough) <= 0
+                && waiting.element().version.compareTo(policiesThrough) <= 0) {
+            due.add(waiting.remove());
+        }
+        if (!due.isEmpty()) {
+            logins.onNewPolicies(
+                    due.stream()
+                            .collect(Collectors.toMap(
+                                    GroupChange::group, GroupChange::policy, (earlier, later) -> later)),
+                    due.get(0).version);
+        }
+    }
+
+    private synchronized void onMissedChanges() {
+        waiting.clear();
+        logins.onMissedChanges();
+    }
+}
