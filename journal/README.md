@@ -84,6 +84,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 ## Interfaces and operation
 
 - [Running in Kubernetes](kubernetes.md)
+- [Filters and descending scans](queries.md)
 - [The client: threads, and finding the lock manager](client.md)
 - [The registry](registry.md)
 - [A broker's users: when a connection ends, and who may take its ID](broker-users.md)
