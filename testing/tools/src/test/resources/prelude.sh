@@ -5,7 +5,7 @@ set -euo pipefail
 twinlog() {
   local runs=true
   case $1 in
-    demo | bench | faults | simulate | server | seats | recover | watch) runs=false ;;
+    agent | demo | bench | faults | simulate | server | seats | recover | watch) runs=false ;;
     cluster) runs=$RUNS_CLUSTERS ;;
   esac
   if $runs && [[ $* != *...* ]]; then
@@ -26,6 +26,8 @@ kubectl() { :; }
 
 curl() { PATH=$real_path command curl --silent --show-error --fail-with-body --noproxy '*' "$@"; }
 cat() { PATH=$real_path command cat "$@"; }
+# Its file is a real one, with the password "secret". The tests of the adapters run the program itself.
+mosquitto_passwd() { echo "${@: -2:1}"':$7$101$w5dlC1sNovJvw8zy$y+Hn6m/XSNBNn8QmHawRKmKjaCSvzAEc7P9y8YCyE5C+QFH7nrU0N8jxaI+Y3OmRdFA05MjfsMx4ndRVoWwvgg==' >>"${@: -3:1}"; }
 mv() { PATH=$real_path command mv "$@"; }
 
 [ ! -f exports ] || source ./exports
