@@ -26,12 +26,20 @@ final class Host {
         posts.add(post);
     }
 
-    /** Gives each worker a pass. Returns the nanoseconds until one wants another. */
+    /** Call this on the host's thread. */
+    boolean has(Post post) {
+        return posts.contains(post);
+    }
+
+    /** Gives each worker that is due a pass. Returns the nanoseconds until one wants another. */
     long pass() {
         long sleep = Long.MAX_VALUE;
+        long now = System.nanoTime();
         for (int i = posts.size() - 1; i >= 0; i--) {
-            sleep = Math.min(sleep, posts.get(i).pass());
-            if (posts.get(i).wantsToMove()) {
+            Post post = posts.get(i);
+            long wait = post.waitNanos(now);
+            sleep = Math.min(sleep, wait > 0 ? wait : post.pass());
+            if (post.wantsToMove()) {
                 posts.remove(i).move();
             }
         }

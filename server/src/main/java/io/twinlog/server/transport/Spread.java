@@ -1,78 +1,147 @@
 package io.twinlog.server.transport;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
- * Decides on how many threads of their own a node's workers run; with none, they are on the loop's. Waking a thread costs
- * as much as a dozen calls, so the fewest that keep up are cheapest, and answer soonest. It spreads within milliseconds,
- * and gathers only after a second of calm, or longer if the last gathering was a mistake.
+ * Decides which thread runs each worker. Waking a thread costs as much as a dozen calls, so the fewest that keep up are
+ * cheapest, and answer soonest. It adds threads within milliseconds, and takes them away only after a second of calm, or
+ * longer if that was a mistake the last time. Among the threads in use, the loop's included, it evens out the load.
  */
 final class Spread {
-    /** The loop's thread, among the numbers of the others. */
-    static final int LOOP = -1;
+    /** The number of the loop's thread. The others count from one. */
+    static final int LOOP = 0;
 
     private static final double SATURATED = 0.97;
-    private static final double CROWDED = 0.8;
-    private static final double COMFORTABLE = 0.6;
+    private static final double CROWDED = 0.85;
+    private static final double COMFORTABLE = 0.7;
+
+    /** A collection and the calls that it held up make two or three. */
+    private static final int CROWDED_REPORTS = 4;
+
+    /** Workers change places only if that leaves the busiest thread no more than this part of its load. */
+    private static final double WORTH_MOVING = 0.88;
+
+    private static final long SHORTEST_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long SHORTEST_CALM_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long LONGEST_CALM_NANOS = TimeUnit.SECONDS.toNanos(32);
 
     private final int most;
 
-    /** How many of each thread's last reports were crowded. The loop comes first. */
+    /** How many of each thread's last reports were crowded. */
     private final int[] crowdedReports;
 
-    private int threads;
+    private int[] places;
+    private int threads = 1;
     private long calmNanos = SHORTEST_CALM_NANOS;
     private long calmSinceNanos;
+    private long calmWorkNanos;
     private long gatheredNanos = Long.MIN_VALUE / 2;
-    private long loopBusyNanos;
-    private long othersBusyNanos;
 
-    Spread(int most, long nowNanos) {
-        this.most = most;
-        this.crowdedReports = new int[most + 1];
+    // The work of each worker, and the loop's own, since the sample began.
+    private final long[] workerNanos;
+    private long loopNanos;
+    private long sampleSinceNanos;
+
+    /** @param mostThreads with the loop's */
+    Spread(int workers, int mostThreads, long nowNanos) {
+        this.most = mostThreads;
+        this.crowdedReports = new int[mostThreads];
+        this.places = new int[workers];
+        this.workerNanos = new long[workers];
         this.calmSinceNanos = nowNanos;
+        this.sampleSinceNanos = nowNanos;
     }
 
-    /** Takes how busy one thread has been since its last report, and returns the number of threads to use. */
-    int report(int thread, long busyNanos, long elapsedNanos, long nowNanos) {
-        loopBusyNanos += thread == LOOP ? busyNanos : 0;
-        othersBusyNanos += thread == LOOP ? 0 : busyNanos;
-        boolean hasWorkers = thread == LOOP ? threads == 0 : thread < threads;
-        double share = (double) busyNanos / elapsedNanos;
-        int crowded = hasWorkers && share > CROWDED ? crowdedReports[thread + 1] + 1 : 0;
-        crowdedReports[thread + 1] = crowded;
-        if (crowded >= 2 && threads < most) {
-            spread(share > SATURATED ? most : threads + 1 + threads / 2, nowNanos);
-        } else if (nowNanos - calmSinceNanos >= calmNanos) {
-            gather(nowNanos);
+    int threadOf(int worker) {
+        return places[worker];
+    }
+
+    void addWork(int worker, long nanos) {
+        workerNanos[worker] += nanos;
+    }
+
+    void addLoopWork(long nanos) {
+        loopNanos += nanos;
+    }
+
+    /** Takes how busy one thread has been since its last report. Returns whether any worker should move. */
+    boolean report(int thread, double busyShare, long nowNanos) {
+        int[] before = places;
+        boolean crowded = busyShare > CROWDED && Arrays.stream(places).anyMatch(place -> place == thread);
+        crowdedReports[thread] = crowded ? crowdedReports[thread] + 1 : 0;
+        if (crowdedReports[thread] >= CROWDED_REPORTS && threads < most) {
+            addThreads(busyShare > SATURATED ? most : threads + 1 + threads / 3, nowNanos);
+        } else if (nowNanos - sampleSinceNanos >= SHORTEST_SAMPLE_NANOS) {
+            endSample(nowNanos);
         }
-        return threads;
+        return !Arrays.equals(before, places);
     }
 
-    private void spread(int wanted, long nowNanos) {
-        threads = Math.min(most, wanted);
+    private void addThreads(int wanted, long nowNanos) {
         boolean mistaken = nowNanos - gatheredNanos < 2 * SHORTEST_CALM_NANOS;
         calmNanos = mistaken ? Math.min(2 * calmNanos, LONGEST_CALM_NANOS) : SHORTEST_CALM_NANOS;
         Arrays.fill(crowdedReports, 0);
-        startCalm(nowNanos);
+        use(Math.min(most, wanted));
+        beginCalm(nowNanos);
     }
 
-    private void gather(long nowNanos) {
-        double room = COMFORTABLE * (nowNanos - calmSinceNanos);
-        int enough = loopBusyNanos + othersBusyNanos <= room ? 0 : Math.max(1, (int) Math.ceil(othersBusyNanos / room));
-        if (enough < threads) {
-            threads = enough;
-            gatheredNanos = nowNanos;
+    private void use(int count) {
+        threads = count;
+        places = evenPlaces();
+    }
+
+    private void endSample(long nowNanos) {
+        calmWorkNanos += loopNanos + Arrays.stream(workerNanos).sum();
+        if (nowNanos - calmSinceNanos >= calmNanos) {
+            int enough = (int) Math.ceil((1 + calmWorkNanos) / (COMFORTABLE * (nowNanos - calmSinceNanos)));
+            if (enough < threads) {
+                use(enough);
+                gatheredNanos = nowNanos;
+            }
+            beginCalm(nowNanos);
         }
-        startCalm(nowNanos);
+        if (threads > 1) {
+            int[] even = evenPlaces();
+            long highest = highestLoad(places);
+            boolean matters = 2 * highest > nowNanos - sampleSinceNanos;
+            places = matters && highestLoad(even) < WORTH_MOVING * highest ? even : places;
+        }
+        Arrays.fill(workerNanos, 0);
+        loopNanos = 0;
+        sampleSinceNanos = nowNanos;
     }
 
-    private void startCalm(long nowNanos) {
+    private void beginCalm(long nowNanos) {
         calmSinceNanos = nowNanos;
-        loopBusyNanos = 0;
-        othersBusyNanos = 0;
+        calmWorkNanos = 0;
+    }
+
+    /** Gives each worker, the busiest first, to the thread that has the least so far. */
+    private int[] evenPlaces() {
+        int[] even = new int[places.length];
+        long[] loads = new long[threads];
+        loads[LOOP] = loopNanos;
+        IntStream.range(0, even.length)
+                .boxed()
+                .sorted(Comparator.comparingLong(worker -> -workerNanos[worker]))
+                .forEachOrdered(worker -> {
+                    for (int thread = 0; thread < threads; thread++) {
+                        even[worker] = loads[thread] <= loads[even[worker]] ? thread : even[worker];
+                    }
+                    loads[even[worker]] += 1 + workerNanos[worker];
+                });
+        return even;
+    }
+
+    private long highestLoad(int[] placed) {
+        long[] loads = new long[most];
+        loads[LOOP] = loopNanos;
+        for (int worker = 0; worker < placed.length; worker++) {
+            loads[placed[worker]] += workerNanos[worker];
+        }
+        return Arrays.stream(loads).max().orElse(0);
     }
 }

@@ -85,7 +85,8 @@ class ClientsTest {
         List<RawClient> clients = new ArrayList<>();
         var mover = Thread.startVirtualThread(() -> {
             for (int turn = 0; !Thread.interrupted(); turn++) {
-                node.workers.spreadOver(turn % 3);
+                int shift = turn;
+                node.workers.place(worker -> (worker + shift) % 3);
                 LockSupport.parkNanos(200_000);
             }
         });

@@ -33,6 +33,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -74,7 +75,7 @@ final class TestEndpoint implements PeerNetwork.Listener, Desk, AutoCloseable {
         diskRows = new DiskRows(gate, 1, 1 << 10, 1 << 10);
         Workplace place = new Workplace(clock, HeapGauge.NONE, workers, gate, budget, diskRows, new Counters());
         place.note(false, EPOCH, 0);
-        workers.assignTo(List.of(new Worker(0, place, this), new Worker(1, place, this)));
+        workers.assignTo(IntStream.range(0, workers.workers()).mapToObj(number -> new Worker(number, place, this)).toList());
         seat = new SeatPort(loop, peers, workers, guard, () -> lockManager);
         workers.start(() -> {
             peers.flush();
