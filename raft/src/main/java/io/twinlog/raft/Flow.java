@@ -11,4 +11,9 @@ package io.twinlog.raft;
  */
 public record Flow(boolean rotating, int relayedBytes, long commitNanos, long batchNanos) {
     public static final Flow DIRECT = new Flow(false, Integer.MAX_VALUE, 0, 0);
+
+    /** Whether entries follow each other so closely that the next will soon carry any news. */
+    boolean isSteady() {
+        return rotating || batchNanos > 0;
+    }
 }

@@ -181,7 +181,8 @@ final class Leader {
             }
             commitUnsent |= feed.lacksCommit();
         }
-        commitNoticeAt = commitUnsent ? Math.min(commitNoticeAt, now + tuning.commitNoticeNanos()) : NEVER;
+        long noticeNanos = tuning.commitNoticeNanos() * (host.flow().isSteady() ? 2 : 1);
+        commitNoticeAt = commitUnsent ? Math.min(commitNoticeAt, now + noticeNanos) : NEVER;
         long period = tuning.sentHeartbeatNanos(host);
         if (now >= heartbeatAt || heartbeatAt > now + 2 * period) {
             // Whole periods of the clock, so that the groups of one node share their wake-ups.

@@ -5,7 +5,7 @@ package io.twinlog.raft;
  *
  * @param silenceNanos how long a leader may be silent before its followers look for another
  * @param turnNanos the head start that each follower has over the next when they lose their leader together
- * @param commitNoticeNanos how long a new commit index waits for an append to ride on
+ * @param commitNoticeNanos how long a new commit index waits for an append to ride on; twice that in a steady flow
  * @param appendBytes the size of one append, which holds at least one entry however large
  * @param inFlightBytes how much a follower may be sent beyond what it has acknowledged
  */

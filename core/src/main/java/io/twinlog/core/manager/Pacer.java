@@ -17,6 +17,9 @@ final class Pacer {
     /** A sample holds for this many times its own length, in time or in calls. */
     private static final int SAMPLE_LIFETIME = 40;
 
+    /** At high rates, a sample is off by the calls of a few milliseconds, which is far more than chance explains. */
+    private static final double KEPT_RATE = 0.95;
+
     private static final long LONGEST_PACING_NANOS = TimeUnit.SECONDS.toNanos(8);
     private static final long LONGEST_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(8);
 
@@ -34,6 +37,11 @@ final class Pacer {
     private long endsAt;
     private long calls;
 
+    /** Its length so far, less the gaps that are too long for a pause to have caused, such as collections. */
+    private long pacedNanos;
+
+    private long proposedAt;
+
     /** @param callersForLongest how many callers must share a proposal for the longest pause to follow it */
     Pacer(long longestPauseNanos, int callersForLongest, long nowNanos) {
         this.longestPauseNanos = longestPauseNanos;
@@ -46,14 +54,11 @@ final class Pacer {
         return pausedUntil;
     }
 
-    /** The longest time that may pass between proposals for now. */
-    long beatNanos() {
-        return pacing ? longestPauseNanos : 0;
-    }
-
     /** @param callers how many wait for this proposal, or for earlier ones. A lone caller causes no pause. */
     void onProposed(int newCalls, int callers, long nowNanos) {
         calls += nowNanos > beganAt ? newCalls : 0;
+        pacedNanos += Math.min(nowNanos - proposedAt, 2 * longestPauseNanos);
+        proposedAt = nowNanos;
         if (!pacing) {
             if (nowNanos - beganAt > LONGEST_SAMPLE_BEATS * longestPauseNanos) {
                 beginSample(nowNanos);
@@ -67,12 +72,12 @@ final class Pacer {
             backoffNanos = 0;
             beginSample(nowNanos);
         }
-        pausedUntil = nowNanos + Math.clamp((callers - 1) * pausePerCallerNanos, 0, beatNanos());
+        pausedUntil = nowNanos + Math.clamp((callers - 1) * pausePerCallerNanos, 0, pacing ? longestPauseNanos : 0);
     }
 
     /** The calls of the last two beats may still be on their way. */
     private boolean hasRateFallen(long nowNanos) {
-        return calls + noise() < sampledCallsPerNano * (nowNanos - beganAt - 2 * longestPauseNanos);
+        return calls + noise() < KEPT_RATE * sampledCallsPerNano * (pacedNanos - 2 * longestPauseNanos);
     }
 
     /** Two standard deviations of a count of random arrivals. */
@@ -96,5 +101,6 @@ final class Pacer {
         beganAt = atNanos;
         endsAt = atNanos + forNanos;
         calls = 0;
+        pacedNanos = 0;
     }
 }

@@ -33,7 +33,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -41,6 +40,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The whole transport on a loopback port, with queues in place of a node. */
 final class TestEndpoint implements PeerNetwork.Listener, Desk, AutoCloseable {
@@ -75,7 +75,9 @@ final class TestEndpoint implements PeerNetwork.Listener, Desk, AutoCloseable {
         diskRows = new DiskRows(gate, 1, 1 << 10, 1 << 10);
         Workplace place = new Workplace(clock, HeapGauge.NONE, workers, gate, budget, diskRows, new Counters());
         place.note(false, EPOCH, 0);
-        workers.assignTo(IntStream.range(0, workers.workers()).mapToObj(number -> new Worker(number, place, this)).toList());
+        workers.assignTo(IntStream.range(0, workers.workers())
+                .mapToObj(number -> new Worker(number, place, this))
+                .toList());
         seat = new SeatPort(loop, peers, workers, guard, () -> lockManager);
         workers.start(() -> {
             peers.flush();
