@@ -55,7 +55,7 @@ public final class FairQueue<T> {
         return credentials.waiting.isEmpty();
     }
 
-    /** Call this before the turns of each batch. */
+    /** Call this before the turns of each batch. In a queue that has no batches, nobody rests. */
     public void beginBatch(long nowNanos) {
         batchBeganNanos = nowNanos;
         batches++;
@@ -163,7 +163,7 @@ public final class FairQueue<T> {
             work += done;
             workInBatch = done + (batch == batches ? workInBatch : 0);
             batch = batches;
-            if (workInBatch >= LONG_RUN_WORK && batchBeganNanos < sharedUntilNanos && !rests) {
+            if (batches > 0 && workInBatch >= LONG_RUN_WORK && batchBeganNanos < sharedUntilNanos && !rests) {
                 rests = true;
                 restsUntilNanos = Long.MAX_VALUE;
                 resting.add(this);
