@@ -33,8 +33,10 @@ final class ScanCommand extends RangeCommand {
         }
         Table table = db.tables().schema().table(tableName);
         Scan scan = descending ? scanOf(table).descending() : scanOf(table);
+        // A filtered page that may return few rows also tests few.
+        long pageRows = tests.isEmpty() ? limit : Math.max(limit, scan.limit());
         Iterator<Row> rows = reads(db)
-                .list(scan.limit((int) Math.min(limit, Limits.SCAN_ROWS)))
+                .list(scan.limit((int) Math.min(pageRows, Limits.SCAN_ROWS)))
                 .limit(limit)
                 .iterator();
         TextTable text = new TextTable(TextValues.columnNames(table));
