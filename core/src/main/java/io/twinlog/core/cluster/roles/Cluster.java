@@ -297,8 +297,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     @Override
     public boolean wasHandedTheLead() {
-        Group group = participant instanceof SeatedNode node ? node.members.diskGroup() : null;
-        return group != null && group.raft.wasHandedTheLead();
+        return participant instanceof SeatedNode node && node.members.diskGroup() instanceof Group group && group.raft.wasHandedTheLead() && !node.steward.hasResetIn(group.raft.term());
     }
 
     @Override

@@ -62,12 +62,12 @@ final class SeatedNode implements Participant {
     final LevelRaiser levelRaiser;
     final DeathWatch deathWatch;
     final HandOvers handOvers;
+    final Steward steward;
     private final Context context;
     private final EpochTables tables;
     private final Gossip gossip;
     private final Voters voters;
     private final LossEvidence evidence;
-    private final Steward steward;
     private final Checkup checkup;
     private final Leadership leadership;
     private final StopGuard stopGuard;

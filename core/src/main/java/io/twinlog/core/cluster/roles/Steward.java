@@ -51,12 +51,18 @@ final class Steward {
     private Position trial = Position.START;
 
     private long trialWantedAt = Peer.NEVER;
+    private long resetTerm;
 
     Steward(Context context, Peers peers, LossEvidence evidence, HandOvers handOvers) {
         this.handOvers = handOvers;
         this.context = context;
         this.peers = peers;
         this.evidence = evidence;
+    }
+
+    /** Then whoever led the disk log before was no lock manager. */
+    boolean hasResetIn(long diskTerm) {
+        return resetTerm == diskTerm;
     }
 
     void review(DiskMember disk, Standing own) {
@@ -310,6 +316,7 @@ final class Steward {
     private void reset(DiskMember disk, long lowestEpoch, String cause) {
         Roster next = afterReset(context.roster(), lowestEpoch, cause);
         if (next != null) {
+            resetTerm = disk.group.raft.term();
             amend(disk, next);
         }
     }
