@@ -297,7 +297,10 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     @Override
     public boolean wasHandedTheLead() {
-        return participant instanceof SeatedNode node && node.members.diskGroup() instanceof Group group && group.raft.wasHandedTheLead() && !node.steward.hasResetIn(group.raft.term());
+        return participant instanceof SeatedNode node
+                && node.members.diskGroup() instanceof Group group
+                && group.raft.wasHandedTheLead()
+                && !node.steward.hasResetIn(group.raft.term());
     }
 
     @Override
