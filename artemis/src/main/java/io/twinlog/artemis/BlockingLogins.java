@@ -37,7 +37,7 @@ final class BlockingLogins {
         boolean hasPlace = isSlow && slowHashWaits.tryAcquire();
         try {
             // With no place there is time only for an outcome that is remembered. The check goes on, for the next try.
-            BoundedWait.within(BoundedWait.PATIENCE_MILLIS / (isSlow && !hasPlace ? 100 : 1), login.verdict());
+            BoundedWait.within(BoundedWait.PATIENCE_MILLIS / ((isSlow && !hasPlace) ? 100 : 1), login.verdict());
             return login.roles();
         } catch (CompletionException failure) {
             throw new TimeoutException("the password could not be checked in time: " + failure.getCause());
@@ -47,7 +47,7 @@ final class BlockingLogins {
     }
 
     private boolean awaitRow(CompletableFuture<Boolean> isSlow) throws TimeoutException {
-        return isSlow.isDone() && !isSlow.isCompletedExceptionally() ? isSlow.join() : twinlog.await(() -> isSlow);
+        return (isSlow.isDone() && !isSlow.isCompletedExceptionally()) ? isSlow.join() : twinlog.await(() -> isSlow);
     }
 
     private CompletableFuture<?> probe() {

@@ -36,7 +36,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -102,7 +101,7 @@ public final class Users {
     /** One user for each name, with every change that was acknowledged before this call. */
     CompletableFuture<List<User>> find(Twinlog db, List<String> names) {
         return names.stream().allMatch(StandardCharsets.UTF_8.newEncoder()::canEncode)
-                ? find(db, names, likelyGroups)
+                ? find(db, names, likelyGroups).exceptionallyCompose(error -> findAfter(error, db, names))
                 : findByHalves(db, names);
     }
 
@@ -114,10 +113,7 @@ public final class Users {
         Batch batch = new Batch(names, groups);
         return CompletableFuture.completedFuture(batch.steps)
                 .thenCompose(all -> db.reads().runAsync(Prepared.once(all.toProgram()), Arguments.none()))
-                .handle((result, error) -> {
-                    if (error != null) {
-                        return findAfter(error, db, names);
-                    }
+                .thenCompose(result -> {
                     latestRead.accumulateAndGet(result.version(), BinaryOperator.maxBy(Version::compareTo));
                     List<User> users = batch.usersIn(result);
                     if (groups.containsAll(batch.needed)) {
@@ -128,8 +124,7 @@ public final class Users {
                             .limit(MOST_GUESSES)
                             .collect(Collectors.toCollection(LinkedHashSet::new));
                     return find(db, names, batch.needed);
-                })
-                .thenCompose(Function.identity());
+                });
     }
 
     private CompletableFuture<List<User>> findAfter(Throwable error, Twinlog db, List<String> names) {

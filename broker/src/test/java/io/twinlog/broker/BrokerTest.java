@@ -188,7 +188,7 @@ class BrokerTest {
                     .hasSize(800)
                     .containsOnly(Reason.LIMIT);
             await(() -> devices.countedFor(ACME) == 100);
-            wave.forEach(client -> client.thenAccept(admitted -> admitted.connection.release())
+            wave.forEach(client -> client.thenCompose(admitted -> admitted.connection.release())
                     .exceptionally(denied -> null)
                     .join());
             await(() -> devices.countedFor(ACME) == 0);
