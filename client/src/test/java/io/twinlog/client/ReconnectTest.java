@@ -19,11 +19,12 @@ class ReconnectTest extends ScriptedTest {
     private static final List<String> FIVE_SEATS = List.of(A, B, C, "d:1", "e:1");
 
     private Twinlog oneOfACrowd() {
+        cluster.keepsAttaches = true;
         Twinlog db = cluster.connect();
         cluster.links.forEach(link -> link.reply(new Reply.ClientCount(5000)));
         cluster.pass(60_000);
         cluster.dialled.clear();
-        cluster.pings = 0;
+        cluster.pings = cluster.attaches = 0;
         return db;
     }
 
@@ -64,6 +65,7 @@ class ReconnectTest extends ScriptedTest {
         assertThat(cluster.nextCall().node()).isEqualTo(B);
         assertThat(cluster.millis() - elected).isLessThan(3);
         assertThat(cluster.dialled).containsExactly(A);
+        assertThat(cluster.attaches).isZero();
     }
 
     @Test
@@ -72,7 +74,7 @@ class ReconnectTest extends ScriptedTest {
         var unused = write(oneOfACrowd());
         cluster.nextCall();
         cluster.pass(1000);
-        assertThat(cluster.pings).isBetween(1, 5);
+        assertThat(cluster.pings).isBetween(1, 3);
         cluster.frozen.add(A);
         cluster.pass(800);
         cluster.elect("e:1");

@@ -83,7 +83,11 @@ final class ScriptedCluster implements Driver {
     /** While set, links say that their handshakes may be waiting. */
     boolean handshaking;
 
+    /** While set, nodes keep an attach that they refuse, as those of 0.6 do. */
+    boolean keepsAttaches;
+
     int pings;
+    int attaches;
 
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
@@ -146,7 +150,7 @@ final class ScriptedCluster implements Driver {
     void elect(String node) {
         leader = node;
         registration++;
-        links.forEach(link -> link.reply(new Reply.Detached(epoch, node, "an election is going on")));
+        links.forEach(FakeLink::answerAttach);
     }
 
     void reset() {
@@ -160,6 +164,7 @@ final class ScriptedCluster implements Driver {
         final Listener listener;
         private long sentAtNanos = Long.MAX_VALUE;
         private boolean refused;
+        private Request.Attach keptAttach;
 
         FakeLink(String address, Listener listener) {
             this.address = address;
@@ -197,10 +202,9 @@ final class ScriptedCluster implements Driver {
             if (request instanceof Request.Hello hello) {
                 welcome(hello);
             } else if (request instanceof Request.Attach attach) {
-                reply(
-                        address.equals(leader)
-                                ? new Reply.Attached(attach.attempt(), registration, new Version(epoch, 5), 40)
-                                : new Reply.Detached(epoch, leader, "an election is going on"));
+                attaches++;
+                keptAttach = attach;
+                answerAttach();
             } else if (request instanceof Request.Ping) {
                 pings++;
                 reply(new Reply.Pong(epoch, 40));
@@ -223,6 +227,15 @@ final class ScriptedCluster implements Driver {
         @Override
         public boolean mayBeQueued() {
             return handshaking;
+        }
+
+        private void answerAttach() {
+            boolean grants = keptAttach != null && address.equals(leader);
+            reply(
+                    grants
+                            ? new Reply.Attached(keptAttach.attempt(), registration, new Version(epoch, 5), 40)
+                            : new Reply.Detached(epoch, leader, "an election is going on"));
+            keptAttach = keepsAttaches && !grants ? keptAttach : null;
         }
 
         private void tellTime() {

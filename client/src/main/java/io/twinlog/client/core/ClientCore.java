@@ -233,8 +233,8 @@ public final class ClientCore {
                 localCalls.onSuspect(connection);
                 watches.onTrouble(connection, false);
             }
-            if (!longUnused || now - connection.lastHeard() >= Timing.PING_STANDBY) {
-                connection.pingIfDue(now, connection.localCalls > 0 || (isManager && session.waiting()));
+            if (!longUnused || now - connection.lastHeard() >= Timing.PING_STANDBY + 10 * timing.crowdDelay()) {
+                connection.pingIfDue(now, isManager && session.waiting());
             }
             return !unused && connection.pingUnanswered();
         }

@@ -198,10 +198,17 @@ final class Connection implements Link.Listener {
     }
 
     /** Even a busy connection pings now and then, because the answer brings the disk log's position. */
-    void pingIfDue(long now, boolean waiting) {
-        long always = Timing.PING_ALWAYS + 2 * timing.crowdDelay();
-        long quiet = waiting ? pauseWhileWaiting() : watches > 0 ? Timing.PING_WHEN_WATCHING : always;
-        boolean due = now - lastHeard >= quiet + timing.crowdDelay() / 2 || now - lastPinged >= always;
+    void pingIfDue(long now, boolean awaitsLockManager) {
+        long always = Timing.PING_ALWAYS + 5 * timing.crowdDelay();
+        long quiet = always;
+        if (localCalls > 0 || watches > 0) {
+            quiet = (localCalls > 0 ? pauseWhileWaiting() : Timing.PING_WHEN_WATCHING) + timing.crowdDelay() / 2;
+        }
+        if (awaitsLockManager) {
+            // A crowd is told of a successor unasked, and its pings would be most of that one's work.
+            quiet = Math.min(quiet, pauseWhileWaiting() + 2 * timing.crowdDelay());
+        }
+        boolean due = now - lastHeard >= quiet || now - lastPinged >= always;
         if (!pingUnanswered && (due || (wantsClock && clock.isKnown()))) {
             wantsClock = false;
             clock.onAsked(now);

@@ -139,7 +139,8 @@ final class Locator {
             return false;
         }
         Node node = nodes.at(named);
-        return node.rejection == null && (node.connection == null || !node.connection.isWell(now));
+        return node.rejection == null
+                && (node.connection == null || !node.connection.isWell(now - 3 * timing.crowdDelay()));
     }
 
     /** An attach that arrived and whose answer did not would end the detour, so a silent connection is not asked. */
@@ -230,7 +231,6 @@ final class Locator {
             connection.expectsRefusal = false;
             return;
         }
-        connection.attachStands &= !detached.leaderAddress().equals(connection.node.address);
         lastReason = detached.reason();
         if (connection == manager) {
             manager = null;

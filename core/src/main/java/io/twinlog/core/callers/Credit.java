@@ -21,7 +21,7 @@ public final class Credit {
     private long beganNanos;
     private long takenBefore;
     private long longestWaitNanos;
-    private int shortestTimeoutMs = LONGEST_TIMEOUT_MS;
+    private int shortestTimeoutMs = Integer.MAX_VALUE;
 
     public Credit(long nowNanos) {
         beganNanos = nowNanos;
@@ -39,18 +39,23 @@ public final class Credit {
     public boolean endTurn(long waitNanos, long nowNanos) {
         longestWaitNanos = Math.max(longestWaitNanos, waitNanos);
         long targetNanos =
-                TimeUnit.MILLISECONDS.toNanos(Math.max(LONGEST_TIMEOUT_MS / 4, shortestTimeoutMs)) / PARTS_OF_TIMEOUT;
+                TimeUnit.MILLISECONDS.toNanos(Math.clamp(shortestTimeoutMs, LONGEST_TIMEOUT_MS / 4, LONGEST_TIMEOUT_MS))
+                        / PARTS_OF_TIMEOUT;
         boolean queues = longestWaitNanos > targetNanos / 2;
         long calls = taken - takenBefore;
         window = queues ? window : Math.max(window, 2 * calls);
         if (nowNanos - beganNanos >= targetNanos) {
             if (queues) {
-                window = Math.max(LEAST_WINDOW, calls * targetNanos / (nowNanos - beganNanos) + 1);
+                // Less than a turn's worth slows a client whose round trips are long, so only a deadline justifies it.
+                boolean nearDeadline =
+                        longestWaitNanos > TimeUnit.MILLISECONDS.toNanos(shortestTimeoutMs) / PARTS_OF_TIMEOUT / 2;
+                long least = nearDeadline ? LEAST_WINDOW : Math.min(window, FIRST_WINDOW);
+                window = Math.max(least, calls * targetNanos / (nowNanos - beganNanos) + 1);
             }
             beganNanos = nowNanos;
             takenBefore = taken;
             longestWaitNanos = 0;
-            shortestTimeoutMs = LONGEST_TIMEOUT_MS;
+            shortestTimeoutMs = Integer.MAX_VALUE;
         }
         return granted - taken <= window * 2 / 3 || granted - taken > 2 * window;
     }

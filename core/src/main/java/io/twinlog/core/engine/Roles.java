@@ -87,11 +87,19 @@ final class Roles {
     }
 
     private Role follow(Role.Following following) {
-        if (links.hasUnansweredAttach()
-                || (hasNewLeader() && !logs.leaderAddress().isEmpty())) {
+        if (links.hasUnansweredAttach() || (hasNewLeader() && knowsAnotherLeader())) {
             links.detachAll(detached());
         }
         return following;
+    }
+
+    /** Other news would cost a message to every client, just when the node can least afford it. */
+    private boolean knowsAnotherLeader() {
+        String leader = logs.leaderAddress();
+        return !leader.isEmpty()
+                && logs.seats().stream()
+                        .noneMatch(seat -> seat.name().equals(logs.name())
+                                && seat.address().equals(leader));
     }
 
     private Role register(Registrar registrar) {
