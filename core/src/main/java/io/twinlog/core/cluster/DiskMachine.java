@@ -32,6 +32,16 @@ public interface DiskMachine {
     /** Gives the changes to a state that is not loaded, and is about to start a new cluster as its old one's only survivor. */
     default void survive(List<StoredRow> state, long applied, WriteBatch effects) {}
 
+    /** The keys of the rows that a command may write, at once or later. Apart from these, it only drops whole tables. */
+    default List<byte[]> rowsWrittenBy(byte[] command) {
+        return List.of();
+    }
+
+    /** The first entry whose rows a table store with this state still holds back, if there is one. */
+    default long firstHeldBack(List<StoredRow> state) {
+        return Long.MAX_VALUE;
+    }
+
     /** False while other seats are known to have the right rows, and this one is not. */
     default boolean mayBeCopied() {
         return true;

@@ -18,6 +18,16 @@ import java.util.function.Consumer;
 public record Provenance(String origin, boolean suspect) {
     private static final byte[] ORIGIN = {StoreKeys.CLUSTER, 'o'};
     private static final byte[] SUSPECT = {StoreKeys.CLUSTER, 'q'};
+    private static final String MIXED = "*";
+
+    /** Adds the label for rows that come from more than one source. */
+    public static WriteBatch markMixed(WriteBatch batch) {
+        return batch.put(ORIGIN, MIXED.getBytes(UTF_8));
+    }
+
+    public boolean isMixed() {
+        return origin.equals(MIXED);
+    }
 
     public static void read(Store tables, Consumer<Provenance> done) {
         tables.contentId(id -> tables.get(

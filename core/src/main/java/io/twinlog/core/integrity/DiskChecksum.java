@@ -77,6 +77,16 @@ public final class DiskChecksum implements DiskMachine {
         return listener == null || listener.mayDiskBeCopied();
     }
 
+    @Override
+    public List<byte[]> rowsWrittenBy(byte[] command) {
+        return command[0] == MARK ? List.of() : engine.rowsWrittenBy(command);
+    }
+
+    @Override
+    public long firstHeldBack(List<StoredRow> state) {
+        return engine.firstHeldBack(state);
+    }
+
     private void replaceDisputes(Disputes next, WriteBatch effects) {
         if (!next.equals(disputes)) {
             disputes = next;

@@ -37,7 +37,10 @@ final class Origins {
     }
 
     String of(Storage storage) {
-        return storage == Storage.DISK ? disk.origin() : memoryCopied ? Vote.UNKNOWN_ORIGIN : logs.name();
+        if (storage == Storage.DISK) {
+            return disk.isMixed() ? Vote.UNKNOWN_ORIGIN : disk.origin();
+        }
+        return memoryCopied ? Vote.UNKNOWN_ORIGIN : logs.name();
     }
 
     boolean isDiskSuspect() {

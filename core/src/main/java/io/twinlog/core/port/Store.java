@@ -109,6 +109,9 @@ public interface Store {
         /** Like {@link Store#scan}. */
         void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> done);
 
+        /** Like {@link Store#getLeading}. */
+        void getLeading(List<byte[]> keys, int maxBytes, Consumer<List<Optional<byte[]>>> done);
+
         void release();
     }
 
@@ -121,9 +124,18 @@ public interface Store {
         void release();
     }
 
+    /** @param state the rows that were kept before {@link StoreKeys#ROWS} */
+    record Remains(byte[] end, List<StoredRow> state) {}
+
     interface Installation {
         /** Takes the parts of one checkpoint, in order. */
         void write(byte[] part, Runnable done);
+
+        /** Takes no more parts, and keeps the rows up to some key. Gives nothing if too little has come. */
+        void salvage(Consumer<Optional<Remains>> done);
+
+        /** Changes what was salvaged. */
+        void amend(WriteBatch batch, Runnable done);
 
         /** Durably replaces the store's content. A crash leaves the old content or the new. */
         void finish(Runnable done);

@@ -1,10 +1,17 @@
 package io.twinlog.core.port;
 
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Changes to a {@link Store} that take effect together, in order. The arrays must not change afterwards. */
 public final class WriteBatch {
+    private static final int PUT = 0;
+    private static final int DELETE = 1;
+    private static final int DELETE_RANGE = 2;
+
     public sealed interface Change {}
 
     public record Put(byte[] key, byte[] value) implements Change {}
@@ -37,6 +44,31 @@ public final class WriteBatch {
 
     public List<Change> changes() {
         return changes;
+    }
+
+    public ByteSink write(ByteSink out) {
+        for (Change change : changes) {
+            switch (change) {
+                case Put put -> out.writeByte(PUT).writeBytes(put.key).writeBytes(put.value);
+                case Delete delete -> out.writeByte(DELETE).writeBytes(delete.key);
+                case DeleteRange range ->
+                    out.writeByte(DELETE_RANGE).writeBytes(range.from).writeBytes(range.to);
+            }
+        }
+        return out;
+    }
+
+    /** Adds the changes in all the remaining bytes. */
+    public WriteBatch readAll(ByteSource in) {
+        while (in.hasRemaining()) {
+            switch (in.readByte()) {
+                case PUT -> put(in.readBytes(), in.readBytes());
+                case DELETE -> delete(in.readBytes());
+                case DELETE_RANGE -> deleteRange(in.readBytes(), in.readBytes());
+                default -> throw new MalformedException("a batch has a change of an unknown kind");
+            }
+        }
+        return this;
     }
 
     public long bytes() {

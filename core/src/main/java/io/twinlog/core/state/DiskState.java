@@ -1,6 +1,7 @@
 package io.twinlog.core.state;
 
 import io.twinlog.core.cluster.DiskMachine;
+import io.twinlog.core.port.StoreKeys;
 import io.twinlog.core.port.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
@@ -11,6 +12,7 @@ import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
@@ -253,7 +255,7 @@ public final class DiskState implements DiskMachine {
 
     /** Takes a row of the outbox that was not loaded, and settles it as a reset would. No earlier one may be left. */
     void settleStored(StoredRow row, WriteBatch effects) {
-        long index = new ByteSource(row.key(), 2, Long.BYTES).readLong();
+        long index = indexInOutbox(row);
         enqueue(index, (DiskCommand.Commit) DiskCommand.decode(row.value()));
         reset(index, epoch, effects);
         written(index);
@@ -292,6 +294,32 @@ public final class DiskState implements DiskMachine {
             writtenThrough = written.settledThrough;
             writtenBytes = written.settledBytes;
         }
+    }
+
+    @Override
+    public List<byte[]> rowsWrittenBy(byte[] command) {
+        List<byte[]> keys = new ArrayList<>();
+        if (DiskCommand.decode(command) instanceof DiskCommand.Commit commit) {
+            for (Writes writes = new Writes(new ByteSource(commit.writes())); writes.next(); ) {
+                if (writes.onDisk()) {
+                    keys.add(DiskKeys.row(writes.tableId(), writes.key()));
+                }
+            }
+        }
+        return keys;
+    }
+
+    @Override
+    public long firstHeldBack(List<StoredRow> state) {
+        return state.stream()
+                .filter(row -> row.key()[0] == StoreKeys.ENGINE && row.key()[1] == DiskKeys.OUTBOX)
+                .mapToLong(DiskState::indexInOutbox)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private static long indexInOutbox(StoredRow row) {
+        return new ByteSource(row.key(), 2, Long.BYTES).readLong();
     }
 
     private void enqueue(long index, DiskCommand.Commit commit) {

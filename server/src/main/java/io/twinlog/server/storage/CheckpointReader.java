@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -16,7 +18,14 @@ final class CheckpointReader {
     private long totalBytes;
 
     CheckpointReader(Path folder) throws IOException {
-        for (Path file : Folders.list(folder)) {
+        this(folder, Map.of());
+    }
+
+    /** @param firstKeys by the names of files. Those follow the others in this order, so that any start holds a range of keys whole */
+    CheckpointReader(Path folder, Map<Path, byte[]> firstKeys) throws IOException {
+        Comparator<Path> order = Comparator.comparing(
+                file -> firstKeys.getOrDefault(file.getFileName(), new byte[0]), Arrays::compareUnsigned);
+        for (Path file : Folders.list(folder).stream().sorted(order).toList()) {
             long size = Files.size(file);
             filesByFirstPart.put(partCount, file);
             partCount += (int) Math.max(1, Math.ceilDiv(size, CheckpointPart.CONTENT_BYTES));

@@ -1,22 +1,34 @@
 package io.twinlog.server.storage;
 
+import io.twinlog.core.port.Store;
+import io.twinlog.core.port.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Joins the parts of a checkpoint into its files again. */
 final class CheckpointWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointWriter.class);
+
     /** Syncing as it goes keeps the disk log's own flushes from waiting behind a mountain of dirty pages. */
     private static final int PARTS_BETWEEN_SYNCS = 8;
+
+    /** Rows travel more slowly than files, so with less than this it is quicker to start again. */
+    private static final double LEAST_SHARE_KEPT = 1.0 / 3;
 
     private final Path folder;
     private final PartSequence sequence = new PartSequence();
     private @Nullable Path growing;
+    private @Nullable PartialCheckpoint partial;
 
     CheckpointWriter(Path folder) {
         this.folder = folder;
@@ -35,10 +47,34 @@ final class CheckpointWriter {
         }
     }
 
+    /** Takes no more parts, and keeps what it can of those that it has. */
+    Optional<Store.Remains> salvage() {
+        if (growing == null || sequence.shareSeen() < LEAST_SHARE_KEPT) {
+            return Optional.empty();
+        }
+        try {
+            Files.delete(growing);
+            partial = new PartialCheckpoint(folder);
+            return Optional.of(partial.trim());
+        } catch (IOException unusable) {
+            LOG.info("The part of the tables that has come is of no use: {}", unusable.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    void amend(WriteBatch batch) throws IOException {
+        Objects.requireNonNull(partial).write(batch, false);
+    }
+
     /** Returns the folder, whole and synced. */
     Path finish() throws IOException {
-        sequence.checkWhole();
-        checkGrown();
+        if (partial == null) {
+            sequence.checkWhole();
+            checkGrown();
+        } else {
+            partial.write(new WriteBatch(), true);
+            close();
+        }
         for (Path file : Folders.list(folder)) {
             Folders.sync(file);
         }
@@ -65,7 +101,14 @@ final class CheckpointWriter {
         }
     }
 
+    void close() throws IOException {
+        if (partial != null) {
+            partial.close();
+        }
+    }
+
     void abandon() throws IOException {
+        close();
         Folders.delete(folder);
     }
 }

@@ -7,14 +7,18 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Range;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
@@ -228,10 +232,14 @@ final class Database implements AutoCloseable {
 
     /** Key by key, because RocksJava's {@code multiGetAsList} reports a failed checksum as an absent key. */
     List<Optional<byte[]>> get(List<byte[]> keys, long maxBytes) throws IOException {
+        return get(keys, maxBytes, null);
+    }
+
+    List<Optional<byte[]>> get(List<byte[]> keys, long maxBytes, @Nullable Snapshot snapshot) throws IOException {
         List<Optional<byte[]>> values = new ArrayList<>(keys.size());
-        try {
+        try (ReadOptions how = new ReadOptions().setSnapshot(snapshot)) {
             for (long bytes = 0; values.size() < keys.size() && bytes < maxBytes; ) {
-                byte[] value = rocks.get(keys.get(values.size()));
+                byte[] value = rocks.get(how, keys.get(values.size()));
                 values.add(Optional.ofNullable(value));
                 bytes += value == null ? 0 : value.length;
             }
@@ -297,6 +305,17 @@ final class Database implements AutoCloseable {
         } catch (RocksDBException e) {
             throw DamageException.from(e);
         }
+    }
+
+    /** By the name of each file below the first level, whose files all overlap. */
+    Map<Path, byte[]> firstKeys() {
+        return rocks.getLiveFilesMetaData().stream()
+                .filter(file -> file.level() > 0)
+                .collect(Collectors.toMap(Database::nameOf, LiveFileMetaData::smallestKey));
+    }
+
+    static Path nameOf(LiveFileMetaData file) {
+        return Path.of(file.fileName()).getFileName();
     }
 
     long fileBytesBetween(byte[] from, byte[] to) {

@@ -23,6 +23,10 @@ final class PartSequence {
         return part;
     }
 
+    double shareSeen() {
+        return (double) seen / expected;
+    }
+
     void checkWhole() throws IOException {
         if (seen != expected) {
             throw new IOException("the tables are cut short after " + seen + " of " + expected + " parts");

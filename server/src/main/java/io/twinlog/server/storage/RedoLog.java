@@ -40,10 +40,6 @@ final class RedoLog implements AutoCloseable {
     private static final int CONTENT = CHECKSUM_AT - HEADER;
     private static final long NO_BASE = -1;
 
-    private static final int PUT = 0;
-    private static final int DELETE = 1;
-    private static final int DELETE_RANGE = 2;
-
     /**
      * The writes with the sequence numbers after {@code base}, up to {@code end}.
      *
@@ -113,7 +109,7 @@ final class RedoLog implements AutoCloseable {
             if (content.size() + batch.bytes() > room) {
                 return false;
             }
-            batch.changes().forEach(this::encode);
+            batch.write(content);
         }
         if (recordBytes(content.size()) > room) {
             return false;
@@ -121,26 +117,6 @@ final class RedoLog implements AutoCloseable {
         writeRecord();
         file.force(false);
         return true;
-    }
-
-    private void encode(WriteBatch.Change change) {
-        switch (change) {
-            case WriteBatch.Put put ->
-                content.writeByte(PUT).writeBytes(put.key()).writeBytes(put.value());
-            case WriteBatch.Delete delete -> content.writeByte(DELETE).writeBytes(delete.key());
-            case WriteBatch.DeleteRange range ->
-                content.writeByte(DELETE_RANGE).writeBytes(range.from()).writeBytes(range.to());
-        }
-    }
-
-    private static void decode(ByteSource in, WriteBatch to) {
-        while (in.hasRemaining()) {
-            switch (in.readByte()) {
-                case PUT -> to.put(in.readBytes(), in.readBytes());
-                case DELETE -> to.delete(in.readBytes());
-                default -> to.deleteRange(in.readBytes(), in.readBytes());
-            }
-        }
     }
 
     private static int recordBytes(int length) {
@@ -197,7 +173,7 @@ final class RedoLog implements AutoCloseable {
             }
             ByteSource in = new ByteSource(record.array(), 0, length);
             end = in.readLong();
-            decode(in, writes);
+            writes.readAll(in);
             start += recordBytes(length);
         }
         return new Tail(base, end, writes, true);

@@ -8,14 +8,18 @@ import io.twinlog.core.port.Coverage;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Store;
+import io.twinlog.core.port.WriteBatch;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /** One attempt to fetch a checkpoint of the disk tables from one node, at a limited rate. */
 final class CheckpointFetch {
     private static final Logger LOG = NodeLog.of(CheckpointFetch.class);
-    private static final int PARTS_AHEAD = 4;
+    static final int PARTS_AHEAD = 4;
     private static final int MAX_REPEATS = 10;
 
     private final Context context;
@@ -34,15 +38,22 @@ final class CheckpointFetch {
     private boolean complete;
     private boolean refused;
 
-    CheckpointFetch(Context context, Peer source, long atLeast) {
+    private long bytes;
+
+    /** Null while the source sends its files. */
+    private @Nullable ResumePoint point;
+
+    CheckpointFetch(
+            Context context, Peer source, long atLeast, Store.Installation installation, @Nullable ResumePoint point) {
+        this.point = point;
         this.context = context;
         this.source = source;
         this.atLeast = atLeast;
         this.id = context.newId();
-        this.installation = context.ports.tableStore().install();
+        this.installation = installation;
         this.repeatAt = context.now() + context.pace.patience();
         Coverage.DISK_COPY_BEGUN.mark();
-        LOG.info("Fetching the disk tables from {}", source.seat);
+        LOG.info("Fetching {} from {}", point == null ? "the disk tables" : "the rest of the disk tables", source.seat);
     }
 
     /** Whether every part has been written, so that the installation can finish. */
@@ -52,6 +63,19 @@ final class CheckpointFetch {
 
     boolean failed() {
         return !complete && (refused || repeats > MAX_REPEATS || !source.inTouch());
+    }
+
+    boolean refused() {
+        return refused;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    @Nullable
+    ResumePoint point() {
+        return point;
     }
 
     String source() {
@@ -86,7 +110,14 @@ final class CheckpointFetch {
             repeatAt = context.now() + context.pace.patience();
             long nanos = next.length * 1_000_000_000L / context.settings.sizes().checkpointBytesPerSecond();
             throttledUntil = Math.max(throttledUntil, context.now() - nanos) + nanos;
-            installation.write(next, () -> written++);
+            bytes += next.length;
+            if (point == null) {
+                installation.write(next, () -> written++);
+            } else {
+                ByteSource in = new ByteSource(next);
+                point = ResumePoint.read(in);
+                installation.amend(new WriteBatch().readAll(in), () -> written++);
+            }
         }
     }
 
@@ -107,7 +138,10 @@ final class CheckpointFetch {
         // The request for the first part makes the source create the checkpoint, so no other is sent until that part
         // has come.
         for (int upTo = handedOver == 0 ? 1 : written + PARTS_AHEAD; asked < upTo; asked++) {
-            context.send(source.seat, Lane.CONTROL, new CheckpointPull(id, atLeast, asked));
+            byte[] resumeAt = point == null || asked > 0
+                    ? new byte[0]
+                    : point.write(new ByteSink()).toByteArray();
+            context.send(source.seat, Lane.CONTROL, new CheckpointPull(id, atLeast, asked, resumeAt));
         }
         return repeatAt;
     }

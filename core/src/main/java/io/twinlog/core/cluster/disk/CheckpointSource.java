@@ -4,14 +4,20 @@ import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPart;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPull;
 import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Store;
+import io.twinlog.protocol.ByteSource;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 
 /** Gives checkpoints of the table store to joiners, part by part. */
 final class CheckpointSource {
+    private static final Logger LOG = NodeLog.of(CheckpointSource.class);
     private static final int MAX_CHECKPOINTS = 4;
     /** A checkpoint pins files, so one that nobody asks for is let go after this many times the usual patience. */
     private static final int IDLE_PATIENCES = 10;
@@ -58,21 +64,37 @@ final class CheckpointSource {
     }
 
     private boolean canLend(CheckpointPull pull, DiskMember member) {
-        return pull.part() == 0 && lent.size() < MAX_CHECKPOINTS && member.applied() >= pull.atLeast();
+        return pull.part() == 0
+                && lent.size() < MAX_CHECKPOINTS
+                && member.applied() >= pull.atLeast()
+                && resumePoint(pull)
+                        .map(point -> ResumedCheckpoint.isPossible(member, point))
+                        .orElse(true);
+    }
+
+    private static Optional<ResumePoint> resumePoint(CheckpointPull pull) {
+        return Optional.of(new ByteSource(pull.resumeAt()))
+                .filter(ByteSource::hasRemaining)
+                .map(ResumePoint::read);
     }
 
     private void lend(String from, CheckpointPull pull, DiskMember member) {
+        LOG.info("Sending the disk tables to {}", from);
         Lent loan = new Lent(from);
         loan.askedAt = context.now();
         lent.put(pull.id(), loan);
-        context.ports.tableStore().checkpoint(checkpoint -> {
+        Consumer<Store.Checkpoint> made = checkpoint -> {
             if (loan.equals(lent.get(pull.id()))) {
                 loan.checkpoint = checkpoint;
                 serve(loan, pull, member);
             } else {
                 checkpoint.release();
             }
-        });
+        };
+        resumePoint(pull)
+                .ifPresentOrElse(
+                        point -> ResumedCheckpoint.open(context, member, point, made, () -> release(loan::equals)),
+                        () -> context.ports.tableStore().checkpoint(made));
     }
 
     private void serve(Lent loan, CheckpointPull pull, DiskMember member) {

@@ -63,6 +63,10 @@ public final class DiskMember {
         return rebooted;
     }
 
+    long logStartIndex() {
+        return log.archiveStart().index();
+    }
+
     long flushCount() {
         return log.flushCount();
     }

@@ -92,7 +92,7 @@ public final class DiskSide {
         this.founding = new Founding(context, peers, trust.tally);
         this.checkpoints = new CheckpointSource(context);
         this.writeFailure = new WriteFailure(context);
-        this.seeker = new CheckpointSeeker(context, peers);
+        this.seeker = new CheckpointSeeker(context, peers, machine);
         this.stores = new Stores(context.ports, life);
         this.crossing = new Crossing(context, peers, stores);
         this.rivals = new Rivals(context, peers, witness);
@@ -657,6 +657,9 @@ public final class DiskSide {
 
     private void tend(DiskMember running) {
         checkpoints.releaseIdle();
+        if (!running.group.raft.needsCopy() && running.group.caughtUp()) {
+            seeker.abandon();
+        }
         running.truncateLog(peers.heard().stream()
                         .anyMatch(peer -> peer.standing().diskPhase() == DiskPhase.COPYING)
                 || peers.expected().stream()

@@ -196,6 +196,13 @@ public final class DiskTables {
         return Roster.read(new ByteSource(payload, 1, payload.length - 1));
     }
 
+    List<byte[]> rowsWrittenBy(Entry entry) {
+        byte[] payload = entry.payload();
+        return payload != null && isEngineCommand(entry)
+                ? machine.rowsWrittenBy(Arrays.copyOfRange(payload, 1, payload.length))
+                : List.of();
+    }
+
     LogMark applied() {
         return applied;
     }

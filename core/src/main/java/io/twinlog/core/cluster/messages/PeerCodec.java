@@ -116,7 +116,8 @@ public final class PeerCodec {
                 out.writeByte(CHECKPOINT_PULL)
                         .writeLong(m.id())
                         .writeVarLong(m.atLeast())
-                        .writeVarLong(m.part());
+                        .writeVarLong(m.part())
+                        .writeRaw(m.resumeAt());
             case CheckpointPart m -> {
                 out.writeByte(CHECKPOINT_PART)
                         .writeLong(m.id())
@@ -228,7 +229,8 @@ public final class PeerCodec {
             case PULLED, STRIPED_PULLED -> readPulled(in, kind == STRIPED_PULLED);
             case DECLINED -> new Declined(in.readLong(), in.readBoolean(), Optionals.read(in, PeerCodec::readAddress));
             case NEWS -> new News(Charter.read(in), Roster.read(in), readRacks(in));
-            case CHECKPOINT_PULL -> new CheckpointPull(in.readLong(), in.readVarLong(), in.readVarInt());
+            case CHECKPOINT_PULL ->
+                new CheckpointPull(in.readLong(), in.readVarLong(), in.readVarInt(), in.readRaw(in.remaining()));
             case CHECKPOINT_PART ->
                 new CheckpointPart(in.readLong(), in.readVarInt(), in.readVarLong(), in.readOptionalBytes());
             case DECLARE_LOST ->

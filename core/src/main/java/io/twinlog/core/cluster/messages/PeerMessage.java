@@ -140,8 +140,12 @@ public sealed interface PeerMessage {
     /** @param racks by seat */
     record News(Charter charter, Roster roster, Map<String, String> racks) implements PeerMessage {}
 
-    /** Part zero of an unknown id makes a checkpoint, which must have applied at least the given entry. */
-    record CheckpointPull(long id, long atLeast, int part) implements PeerMessage {}
+    /**
+     * Part zero of an unknown id makes a checkpoint, which must have applied at least the given entry.
+     *
+     * @param resumeAt what the asker has from another source, if anything. From feature level 5
+     */
+    record CheckpointPull(long id, long atLeast, int part, byte[] resumeAt) implements PeerMessage {}
 
     /** @param content empty past the end, and null if the source cannot give it */
     record CheckpointPart(long id, int part, long term, byte @Nullable [] content) implements PeerMessage {}

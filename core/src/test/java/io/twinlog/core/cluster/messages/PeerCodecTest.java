@@ -188,7 +188,7 @@ class PeerCodecTest {
                         new PeerMessage.Part(POSITION, JOINT, new byte[2500], new byte[] {1})),
                 new Declined(1, true, "b:2"),
                 new News(CHARTER, ROSTER, Map.of("n1", "east-1")),
-                new CheckpointPull(1, 2, 3),
+                new CheckpointPull(1, 2, 3, new byte[0]),
                 new BadCheckpoint(),
                 new CheckpointPart(1, 2, 3, null),
                 new DeclareLost(1, 2, List.of("n1"), 0),

@@ -200,7 +200,7 @@ public final class Disk {
         visible = new TreeMap<>(durable);
     }
 
-    private static void apply(WriteBatch batch, NavigableMap<byte[], byte[]> rows) {
+    static void apply(WriteBatch batch, NavigableMap<byte[], byte[]> rows) {
         for (WriteBatch.Change change : batch.changes()) {
             switch (change) {
                 case WriteBatch.Put put -> rows.put(put.key(), put.value());

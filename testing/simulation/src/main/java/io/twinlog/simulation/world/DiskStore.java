@@ -1,12 +1,14 @@
 package io.twinlog.simulation.world;
 
 import io.twinlog.core.port.Store;
+import io.twinlog.core.port.StoreKeys;
 import io.twinlog.core.port.TallyStore;
 import io.twinlog.core.port.WriteBatch;
 import io.twinlog.core.state.DiskKeys;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.StoredRow;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -109,13 +111,15 @@ public final class DiskStore implements Store {
 
     @Override
     public void getLeading(List<byte[]> keys, int maxBytes, Consumer<List<Optional<byte[]>>> done) {
-        get(keys, values -> {
-            int taken = 0;
-            for (long bytes = 0; taken < values.size() && bytes < maxBytes; taken++) {
-                bytes += values.get(taken).map(value -> value.length).orElse(0);
-            }
-            done.accept(values.subList(0, taken));
-        });
+        get(keys, values -> done.accept(leading(values, maxBytes)));
+    }
+
+    private static List<Optional<byte[]>> leading(List<Optional<byte[]>> values, int maxBytes) {
+        int taken = 0;
+        for (long bytes = 0; taken < values.size() && bytes < maxBytes; taken++) {
+            bytes += values.get(taken).map(value -> value.length).orElse(0);
+        }
+        return values.subList(0, taken);
     }
 
     @Override
@@ -191,6 +195,17 @@ public final class DiskStore implements Store {
             @Override
             public void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> scanned) {
                 read(() -> page(frozen, from, to, maxRows, maxBytes), scanned);
+            }
+
+            @Override
+            public void getLeading(List<byte[]> keys, int maxBytes, Consumer<List<Optional<byte[]>>> found) {
+                read(
+                        () -> leading(
+                                keys.stream()
+                                        .map(key -> Optional.ofNullable(frozen.get(key)))
+                                        .toList(),
+                                maxBytes),
+                        found);
             }
 
             @Override
@@ -388,6 +403,9 @@ public final class DiskStore implements Store {
 
     private final class Receiver implements Installation {
         private final ByteSink image = new ByteSink();
+        private final NavigableMap<byte[], byte[]> rows = Disk.noRows();
+        private String id = "";
+        private boolean salvaged;
 
         @Override
         public void write(byte[] part, Runnable done) {
@@ -399,14 +417,43 @@ public final class DiskStore implements Store {
             submit(new Job(() -> {}, false, done));
         }
 
+        private void readImage() {
+            ByteSource in = new ByteSource(image.toByteArray());
+            id = in.readString();
+            while (in.hasRemaining()) {
+                rows.put(in.readBytes(), in.readBytes());
+            }
+        }
+
+        @Override
+        public void salvage(Consumer<Optional<Remains>> done) {
+            checkCurrent();
+            salvaged = true;
+            try {
+                readImage();
+            } catch (MalformedException cutShort) {
+                // The rows before the cut are whole.
+            }
+            Optional<Remains> remains = Optional.ofNullable(rows.pollLastEntry())
+                    .map(last -> new Remains(
+                            last.getKey(),
+                            page(rows, new byte[0], new byte[] {StoreKeys.ROWS}, Integer.MAX_VALUE, Integer.MAX_VALUE)
+                                    .rows()));
+            submit(new Job(() -> {}, false, () -> done.accept(remains)));
+        }
+
+        @Override
+        public void amend(WriteBatch batch, Runnable done) {
+            checkCurrent();
+            Disk.apply(batch, rows);
+            submit(new Job(() -> {}, false, done));
+        }
+
         @Override
         public void finish(Runnable done) {
             checkCurrent();
-            NavigableMap<byte[], byte[]> rows = Disk.noRows();
-            ByteSource in = new ByteSource(image.toByteArray());
-            String id = in.readString();
-            while (in.hasRemaining()) {
-                rows.put(in.readBytes(), in.readBytes());
+            if (!salvaged) {
+                readImage();
             }
             submit(new Job(() -> disk.replace(rows, id), true, done));
             abandon();

@@ -1,0 +1,86 @@
+package io.twinlog.server.storage;
+
+import io.twinlog.core.port.Store;
+import io.twinlog.core.port.StoreKeys;
+import io.twinlog.core.port.WriteBatch;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/** The first files of a checkpoint, opened as a database that ends where the first missing file begins. */
+final class PartialCheckpoint implements AutoCloseable {
+    private static final long MEMORY_BYTES = 48 << 20;
+    private static final byte[] ROWS_START = {StoreKeys.ROWS};
+    private static final byte[] ROWS_END = {StoreKeys.ROWS + 1};
+    private static final byte[] KEYS_END = {StoreKeys.STORE, StoreKeys.STORE};
+
+    private final byte[] end;
+    private final DatabaseSlot slot = new DatabaseSlot();
+
+    PartialCheckpoint(Path folder) throws IOException {
+        end = forgetMissingFiles(folder);
+        slot.swap(() -> Database.open(folder, StoreKind.TABLES, MEMORY_BYTES));
+    }
+
+    /** Returns the lowest key that any of them may have had. */
+    private static byte[] forgetMissingFiles(Path folder) throws IOException {
+        RocksLibrary.load();
+        try (RocksOptions options = new RocksOptions(StoreKind.TABLES, MEMORY_BYTES, false);
+                RocksDB rocks = RocksDB.open(options.options().setDisableAutoCompactions(true), folder.toString())) {
+            byte[] end = firstMissingKey(rocks, folder)
+                    .filter(key -> key[0] != StoreKeys.STORE)
+                    .orElse(ROWS_END);
+            rocks.deleteFilesInRanges(rocks.getDefaultColumnFamily(), List.of(end, KEYS_END), true);
+            if (firstMissingKey(rocks, folder).isPresent()) {
+                throw new IOException("a missing file overlaps the others");
+            }
+            return end;
+        } catch (RocksDBException e) {
+            throw DamageException.from(e);
+        }
+    }
+
+    private static Optional<byte[]> firstMissingKey(RocksDB rocks, Path folder) throws IOException {
+        Set<Path> present = Folders.list(folder).stream().map(Path::getFileName).collect(Collectors.toSet());
+        return rocks.getLiveFilesMetaData().stream()
+                .filter(file -> !present.contains(Database.nameOf(file)))
+                .map(LiveFileMetaData::smallestKey)
+                .min(Arrays::compareUnsigned);
+    }
+
+    /** Deletes the rows from the end on, since the files may hold old forms of some. */
+    Store.Remains trim() throws IOException {
+        write(new WriteBatch().deleteRange(end, ROWS_END), false);
+        return slot.use(database -> {
+            // Later, this would merge all the rows that have yet to come.
+            database.reclaim();
+            return new Store.Remains(
+                    end,
+                    database.scan(new byte[0], ROWS_START, Integer.MAX_VALUE, Integer.MAX_VALUE, null)
+                            .rows());
+        });
+    }
+
+    void write(WriteBatch batch, boolean sync) throws IOException {
+        try {
+            var _ = slot.use(database -> {
+                database.write(List.of(batch), sync);
+                return batch;
+            });
+        } catch (DamageException damage) {
+            throw new BadCopyException(damage);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        slot.swap(() -> null);
+    }
+}

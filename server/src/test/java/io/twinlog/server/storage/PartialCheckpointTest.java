@@ -1,0 +1,89 @@
+package io.twinlog.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.port.Store;
+import io.twinlog.core.port.StoreKeys;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.StoredRow;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+class PartialCheckpointTest {
+    private static final byte[] STATE = {StoreKeys.CLUSTER, 'a'};
+    private static final byte[] END = {StoreKeys.ROWS + 1};
+    private static final int KEYS = 4000;
+
+    @TempDir
+    Path data;
+
+    private final Random random = new Random(1);
+
+    @Test
+    void theStartOfACheckpointKeepsExactlyTheRowsBeforeItsEnd() throws Exception {
+        writeSmallFilesInSeveralLevels();
+        try (DrivenStore source = new DrivenStore(data, StoreKind.TABLES)) {
+            List<byte[]> parts = source.checkpointParts();
+            for (int tenths = 1; tenths <= 10; tenths++) {
+                try (DrivenStore joiner = new DrivenStore(data.resolve("joiner" + tenths), StoreKind.TABLES)) {
+                    Store.Installation installation = joiner.store.install();
+                    parts.subList(0, parts.size() * tenths / 10).forEach(part -> installation.write(part, () -> {}));
+                    Optional<Store.Remains> remains = joiner.await(installation::salvage);
+                    if (tenths >= 5 || remains.isPresent()) {
+                        joiner.awaitDone(installation::finish);
+                        List<Integer> kept = rowsBefore(joiner, END);
+                        assertThat(kept)
+                                .isEqualTo(
+                                        rowsBefore(source, remains.orElseThrow().end()));
+                        assertThat(kept.size())
+                                .isGreaterThan(rowsBefore(source, END).size() * (tenths - 4) / 10);
+                    }
+                }
+            }
+        }
+    }
+
+    private static List<Integer> rowsBefore(DrivenStore tables, byte[] end) {
+        Store.Page page = tables.await(done -> tables.store.scan(new byte[0], end, 2 * KEYS, Integer.MAX_VALUE, done));
+        return page.rows().stream()
+                .map((StoredRow row) -> Arrays.deepHashCode(new byte[][] {row.key(), row.value()}))
+                .toList();
+    }
+
+    private void writeSmallFilesInSeveralLevels() throws IOException, RocksDBException {
+        new DrivenStore(data, StoreKind.TABLES).close();
+        try (RocksOptions options = new RocksOptions(StoreKind.TABLES, 16 << 20);
+                RocksDB rocks = RocksDB.open(
+                        options.options().setTargetFileSizeBase(16 << 10).setMaxBytesForLevelBase(256 << 10),
+                        data.resolve("tables/current").toString());
+                FlushOptions flush = new FlushOptions()) {
+            for (int round = 0; round < 40; round++) {
+                int first = random.nextInt(KEYS);
+                rocks.deleteRange(key(first), key(first + 20));
+                for (int i = 0; i < 300; i++) {
+                    byte[] value = new byte[500];
+                    random.nextBytes(value);
+                    rocks.put(i == 0 ? STATE : key(random.nextInt(KEYS)), value);
+                }
+                rocks.delete(key(random.nextInt(KEYS)));
+                rocks.flush(flush);
+                if (round == 29) {
+                    rocks.compactRange();
+                }
+            }
+        }
+    }
+
+    private static byte[] key(int number) {
+        return new ByteSink().writeByte(StoreKeys.ROWS).writeInt(number).toByteArray();
+    }
+}
