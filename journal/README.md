@@ -78,6 +78,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [A counted budget, and the rest of the 2 GB](counted-budget.md)
 - [Heap budgets that did not add up](heap-budgets.md)
 - [Two stores on RocksDB, and where its defaults mislead](stores.md)
+- [One flush for a disk commit](redo-log.md)
 - [Disk reads that were wasted, or stood in the wrong line](disk-reads.md)
 - [Disk tables that do not fit in memory](large-tables.md)
 

@@ -2,14 +2,25 @@
 
 A node that is beyond the disk log takes a RocksDB checkpoint: its source's files, as they are. That is the cheapest copy there is, and it has three costs.
 
-## It starts again if its source dies
+## No other node has the same files
+
+Each node flushes and compacts in its own way. Until 0.5.0 a copy therefore started again when its source died. Now it goes on with rows.
+
+1. A source sends its list of files and level 0 first, and the other files in the order of their first keys. So any start of a checkpoint holds all rows up to some key.
+2. When the source fails, the joiner opens what it has, and takes the missing files off the list (`PartialCheckpoint`).
+3. The next source takes a snapshot, and sends the rows from that key on. Then it sends the earlier rows that its disk log shows to have changed, the gaps between its tables, and its state (`ResumedCheckpoint`).
+
+The result equals that snapshot, and is installed in one step like any checkpoint. A third source goes on in the same way. The disk then has two origins, so it is [no witness](disputes.md) until a clean `verify`.
 
 | option | verdict |
 | --- | --- |
-| Go on from another node's files | Impossible: each node flushes and compacts in its own way, so no two have the same files |
-| Copy rows by key, with the log's entries in between, as the memory tables do | Can change source, but the source decodes and the joiner rewrites every row, and each step needs its own case for crashes |
+| Always copy rows | The source decodes and the joiner rewrites every row, which took about twice as long for each byte |
+| Install rows of mixed ages, and let the log's replay even them out | Reads, comparisons, lending and `recover` would each need a case for a disk that shows no one moment |
 | Keep the checkpoint across a restart of the source | Helps only if the source comes back, and pins its files meanwhile |
-| **Start again** | Kept. It costs at most one more copy, in the rare case of a second failure during a rebuild, and commits go on meanwhile |
+
+One run each, with 1.28 GB in rows of 500 bytes, and three nodes on eight shared cores: a wiped node was ready 7.1 s after its copy began, which is 180 MB a second, or under four minutes for 40 GB.
+With the source killed at 58% and restarted, the rest took 6.4 s, and `verify` found all three the same. On so fast a link that is hardly better than starting again. It should gain where the network sets the pace, which was not measured.
+So the copy starts again if less than a third has come, or if the log has grown by more than 16 MiB and a sixteenth of what has come.
 
 ## It copies damage too
 

@@ -26,8 +26,7 @@ writes gone. `track_and_verify_wals_in_manifest` records the synced size of each
 `track_and_verify_wals` would also see a hole among writes that were not synced, but is marked experimental, and a false alarm after a power cut
 could condemn every disk.
 
-What is left: after a power cut the mark may be as old as the kernel's write-back delay, and damage to writes since then passes for a
-torn tail. The other nodes' record of what this disk acknowledged is the second guard.
+The mark [was later synced too](bugs/h8-bad-bit-passes-for-a-torn-tail.md), and small writes now take [one flush of a file of their own](redo-log.md).
 
 ## `multiGet` hides damage
 
