@@ -51,7 +51,6 @@ class CrowdTest extends ScriptedTest {
     }
 
     @Test
-    @KnownBug(journal = "n18-transactions-of-300-reads-collapse", failsWith = "commits of the first crowd")
     void someOfTheFirstCrowdCommitThoughTheClusterIsTooSlowForAll() {
         for (int caller = 0; caller < 1000; caller++) {
             transactAgainAndAgain();

@@ -89,6 +89,11 @@ public final class OpenTransactions {
         return count.get();
     }
 
+    /** Whether its trips have taken a fifth of its time, among so many others that fewer at once would be quicker. Ask between its trips. */
+    public boolean isCrowdedOut(Ticket ticket) {
+        return ticket.tripNanos > ticket.timeout / 5 && count() > FIRST_SIZE / 4;
+    }
+
     /** Only round trips that take no locks show how busy the cluster is, so only they fill the window. */
     public void onTripBegun(Ticket ticket) {
         ticket.tripNanos -= timing.now();
