@@ -261,7 +261,9 @@ final class Attempt {
     }
 
     private boolean staysShortWith(Piece piece) {
-        return steps + piece.steps().size() <= MOST_STEPS && bytes + piece.bytes() <= MOST_BYTES && (steps <= FEW_PIECES || !client.transactions.isCrowdedOut(ticket));
+        return steps + piece.steps().size() <= MOST_STEPS
+                && bytes + piece.bytes() <= MOST_BYTES
+                && (steps <= FEW_PIECES || !client.transactions.isCrowdedOut(ticket));
     }
 
     /** Whether none of the steps has a condition, whose failure a function expects to hear of at its next read. */

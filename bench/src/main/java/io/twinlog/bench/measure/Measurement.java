@@ -59,6 +59,8 @@ enum Measurement {
     HOT_ROW("rewritesPerSecond", Storms.OPTIONS, Storms::hotRow),
     BURST("commitsPerCall", Storms.OPTIONS, Storms::burst),
     GREEDY("p99Ms", "--seconds 15", Pressures::greedyClient),
+    FLEET("slowestCallMs", Storms.OPTIONS + " --tls --seconds 15", Fleet::killLockManager),
+    PATIENT_STORM("slowestAfterMs", Storms.OPTIONS, Storms::patientStorm),
     TENANTS("worstP99Ms", Storms.OPTIONS + " --tls", Tenants::measure),
     CAPACITY("tableMebibytes", "--seconds 10 --devices 10000", Capacity::fill),
     WATCH_PAUSE("watchGaps", "", Watchers::pauseWatch),

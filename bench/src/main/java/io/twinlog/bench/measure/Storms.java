@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** A {@link Crowd} asks for far more than the cluster can do. The latencies are those of a small wave beside it. */
@@ -24,6 +25,9 @@ final class Storms {
     private static final Duration MARGIN = Duration.ofSeconds(1);
     private static final Duration HASTY = Duration.ofMillis(300);
     private static final Duration PATIENT = Duration.ofMinutes(1);
+    private static final Duration USUAL = Duration.ofSeconds(10);
+    private static final Duration RECOVERY = Duration.ofSeconds(2);
+    private static final int PATIENT_OVERLOAD = 10;
     private static final int OPEN_PER_CLIENT = 64;
     private static final int WARM_UP_ROUNDS = 6;
     private static final int OVERLOAD = 5;
@@ -44,6 +48,11 @@ final class Storms {
     /** New calls come at five times the peak, and each is tried up to three times. */
     static Figures retryStorm(Trial trial, Crowd.Kind kind) {
         return beside(trial, kind, Storms::storm);
+    }
+
+    /** Calls with the usual timeout come at ten times the peak, and then at a third of it. */
+    static Figures patientStorm(Trial trial) {
+        return beside(trial, Crowd.Kind.MEMORY, Storms::overloadAndRecover);
     }
 
     /** Calls come all at once, and each is tried until it is answered: first with a short timeout, then with a long one. */
@@ -132,7 +141,7 @@ final class Storms {
         long commitsBefore = commits();
         long[] before = crowd.answered();
         long start = System.nanoTime();
-        long made = offer(OVERLOAD * peakBefore, start);
+        long made = offer(OVERLOAD * peakBefore, client -> crowd.call(client, HASTY, STORM_ATTEMPTS, _ -> {}));
         long end = System.nanoTime();
         long[] after = crowd.answered();
         trial.progress.accept("failed attempts " + crowd.failures);
@@ -156,12 +165,34 @@ final class Storms {
         trial.note("leastClientsShareOfMean", shares.getMin() / shares.getAverage());
     }
 
+    private void overloadAndRecover() {
+        double peak = peak();
+        long before = answered();
+        offer(PATIENT_OVERLOAD * peak, client -> crowd.call(client, USUAL, 1, _ -> {}));
+        trial.note(
+                "shareOfPeak", (answered() - before) * 1e9 / trial.run.length().toNanos() / peak);
+        long normalFrom = System.nanoTime() + RECOVERY.toNanos();
+        AtomicLong slowest = new AtomicLong();
+        offer(peak / 3, client -> {
+            long start = System.nanoTime();
+            crowd.call(client, USUAL, 1, answered -> {
+                if (start - normalFrom >= 0) {
+                    slowest.accumulateAndGet(answered ? System.nanoTime() - start : USUAL.toNanos(), Math::max);
+                }
+            });
+        });
+        awaitIdle();
+        trial.note("commitsPerAnswer", commits() / (double) answered());
+        trial.note("slowestAfterMs", slowest.get() / 1e6);
+    }
+
     /** From several threads, since one could not make so many calls. */
-    private long offer(double rate, long start) {
+    private long offer(double rate, IntConsumer call) {
+        long start = System.nanoTime();
         try (ExecutorService threads = Executors.newFixedThreadPool(OFFERERS)) {
             return IntStream.range(0, OFFERERS)
                     .mapToObj(thread ->
-                            CompletableFuture.supplyAsync(() -> offer(thread, rate / OFFERERS, start), threads))
+                            CompletableFuture.supplyAsync(() -> offer(thread, rate / OFFERERS, start, call), threads))
                     .toList()
                     .stream()
                     .mapToLong(CompletableFuture::join)
@@ -169,11 +200,11 @@ final class Storms {
         }
     }
 
-    private long offer(int thread, double rate, long start) {
+    private long offer(int thread, double rate, long start, IntConsumer call) {
         long made = 0;
         for (long elapsed = 0; elapsed < trial.run.length().toNanos(); elapsed = System.nanoTime() - start) {
             for (long due = (long) (rate * elapsed / 1e9); made < due; made++) {
-                crowd.call((int) ((made * OFFERERS + thread) % Crowd.CLIENTS), HASTY, STORM_ATTEMPTS, _ -> {});
+                call.accept((int) ((made * OFFERERS + thread) % Crowd.CLIENTS));
             }
             LockSupport.parkNanos(PACE_NANOS);
         }

@@ -3,97 +3,32 @@ package io.twinlog.bench.measure;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.TableBuilder.memoryTable;
-import static io.twinlog.client.Terms.arg;
-import static io.twinlog.client.Terms.value;
 
 import io.twinlog.bench.load.Figures;
-import io.twinlog.client.Arguments;
-import io.twinlog.client.Prepared;
-import io.twinlog.client.RowStep;
 import io.twinlog.client.Steps;
-import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.Waiting;
-import io.twinlog.protocol.ColumnType;
-import io.twinlog.protocol.TableDefinition;
 import io.twinlog.server.security.Credential;
 import io.twinlog.server.security.Tokens;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
-import org.HdrHistogram.Recorder;
 
 /** Hundreds of credentials make a few calls each, while one more sends each kind of {@link Flood} in turn. */
 final class Tenants {
     private static final int TENANTS = 300;
-    private static final int COUNTERS = 16;
     private static final int FLOODING_CLIENTS = 32;
     private static final long NANOS_BETWEEN_CALLS = 500_000;
     private static final int CALLS_PER_DISK_CALL = 20;
     private static final Duration MARGIN = Duration.ofSeconds(2);
-
-    /** A table with a few counters for each tenant. Every value of a counter must be seen once. */
-    private final class Counters {
-        final Recorder nanos = new Recorder(2);
-        private final List<BitSet> seen =
-                Stream.generate(BitSet::new).limit((long) TENANTS * COUNTERS).toList();
-        private final RowStep add;
-        private final Prepared program;
-
-        Counters(Twinlog root, TableBuilder builder) {
-            TableDefinition table = builder.key("id", ColumnType.INT64)
-                    .column("count", ColumnType.INT64)
-                    .build();
-            root.tables().create(table);
-            Steps steps = new Steps();
-            add = steps.add(table.name(), with("id", arg(0)), "count", value(1));
-            program = steps.prepare();
-        }
-
-        void increment(int tenant, long dueNanos) {
-            int counter = tenant * COUNTERS + ThreadLocalRandom.current().nextInt(COUNTERS);
-            open.incrementAndGet();
-            clients.get(tenant).run(program, new Arguments().add(counter), (result, error) -> {
-                nanos.recordValue(System.nanoTime() - dueNanos);
-                if (result == null) {
-                    wrong("a modest tenant's call failed: " + error);
-                } else {
-                    see(
-                            counter,
-                            result.row(add)
-                                    .map(old -> old.getLong("count"))
-                                    .orElse(0L)
-                                    .intValue());
-                }
-                open.decrementAndGet();
-            });
-        }
-
-        private synchronized void see(int counter, int count) {
-            if (seen.get(counter).get(count)) {
-                wrong("a tenant's counter was at " + count + " twice");
-            }
-            seen.get(counter).set(count);
-        }
-
-        synchronized void check() {
-            if (seen.stream().anyMatch(counts -> counts.cardinality() != counts.length())) {
-                wrong("a tenant's counter skipped a value");
-            }
-        }
-    }
 
     private final Trial trial;
 
     /** One for each tenant, and then those that flood. */
     private final List<Twinlog> clients = new ArrayList<>();
 
-    private final AtomicInteger open = new AtomicInteger();
     private final Counters inMemory;
     private final Counters onDisk;
 
@@ -110,8 +45,8 @@ final class Tenants {
                     with("name", "tenant" + tenant).and("hash", hash).and("rights", "write:*"));
         }
         root.run(credentials);
-        inMemory = new Counters(root, memoryTable("tenant_memory"));
-        onDisk = new Counters(root, diskTable("tenant_disk"));
+        inMemory = new Counters(root, memoryTable("tenant_memory"), clients, this::wrong);
+        onDisk = new Counters(root, diskTable("tenant_disk"), clients, this::wrong);
         Flood.createTables(root);
         Waiting.sleep(MARGIN);
         for (int client = 0; client < TENANTS + FLOODING_CLIENTS; client++) {
@@ -171,12 +106,9 @@ final class Tenants {
         long start = System.nanoTime();
         for (long call = 0; call * NANOS_BETWEEN_CALLS < length.toNanos(); call++) {
             long due = start + call * NANOS_BETWEEN_CALLS;
-            while (System.nanoTime() - due < 0) {
-                LockSupport.parkNanos(due - System.nanoTime());
-            }
             int tenant = (int) (TENANTS * Math.pow(ThreadLocalRandom.current().nextDouble(), 3));
             (call % CALLS_PER_DISK_CALL == 0 ? onDisk : inMemory).increment(tenant, due);
         }
-        trial.await("the tenants' answers", () -> open.get() == 0);
+        trial.await("the tenants' answers", () -> inMemory.isIdle() && onDisk.isIdle());
     }
 }
