@@ -10,6 +10,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -24,7 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 class BehindProxyTest {
     /** The status line and headers of the answer, in small letters. */
     private static List<String> ask(NodeSpec node, String request) {
-        try (Socket socket = new Socket("127.0.0.1", Address.parse(node.http()).port())) {
+        try (Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(), Address.parse(node.http()).port())) {
             socket.getOutputStream().write((request + "\r\n\r\n").getBytes(StandardCharsets.UTF_8));
             return new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8))
                     .lines()

@@ -120,6 +120,17 @@ class RevocationTest {
     }
 
     @Test
+    @Order(0)
+    void aNodeDoesNotConfirmForAnotherWhoseNameLeadsToIt() {
+        String own = cluster.seatAddresses().getFirst();
+        Operator operator = new Operator(root);
+        assertThat(operator.obeyCredentials(own, "any", Version.ZERO).join()).isTrue();
+        assertThat(operator.obeyCredentials(own.replace("127.0.0.1", "localhost"), "any", Version.ZERO)
+                        .join())
+                .isFalse();
+    }
+
+    @Test
     @Order(1)
     void aCredentialThatExpiresLeavesLaterOnesWorking() {
         credentials("add visitor read:*");

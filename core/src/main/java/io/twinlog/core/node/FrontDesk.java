@@ -101,6 +101,13 @@ final class FrontDesk implements Desk {
                 clientsVersion >= Wire.RELEASE_0_6_VERSION ? own.address() : ""));
     }
 
+    boolean isAt(String address) {
+        return self.address().equals(address)
+                || cluster.seats().stream()
+                        .anyMatch(seat -> seat.name().equals(self.name())
+                                && seat.address().equals(address));
+    }
+
     /** A client that knew only the old seats would be lost once those are gone. It also learns of a finished upgrade. */
     void announceSeats() {
         if (announcedRoster != cluster.rosterRevision() || announcedVersion != highestVersion()) {

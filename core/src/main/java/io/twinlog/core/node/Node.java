@@ -56,6 +56,11 @@ public final class Node implements AutoCloseable {
         integrity.onMark(mark);
     }
 
+    /** Whether its settings or the cluster give this node the address. Another node's name may lead here too. */
+    public boolean isAt(String address) {
+        return desk.isAt(address);
+    }
+
     public PeerNetwork.Listener peers() {
         return cluster;
     }

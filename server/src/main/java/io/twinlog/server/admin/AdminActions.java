@@ -131,8 +131,10 @@ public final class AdminActions implements AdminHandler {
             case OBEYS_CREDENTIALS -> {
                 Input change = Json.parse(command.argument());
                 Version version = change.field("version").checkText(Version::parse);
-                answer.accept(Records.json(new Obeyed(credentials == null
-                        || credentials.obey(change.field("name").text(), version))));
+                boolean obeyed = credentials == null
+                        || credentials.obey(change.field("name").text(), version);
+                boolean isMeant = change.optional("address", meant -> node.isAt(meant.text()), true);
+                answer.accept(Records.json(new Obeyed(obeyed && isMeant)));
             }
             case VERIFY -> node.integrity().verify(report -> answer.accept(Records.json(report)));
             case TRUST ->

@@ -76,7 +76,7 @@ public final class Operator {
         return ask(
                         client.onNode(address),
                         AdminActions.OBEYS_CREDENTIALS,
-                        Json.text(Records.json(Map.of("name", name, "version", change.toString()))),
+                        Json.text(Records.json(Map.of("name", name, "version", change.toString(), "address", address))),
                         AdminActions.Obeyed.class)
                 .thenApply(AdminActions.Obeyed::obeyed);
     }

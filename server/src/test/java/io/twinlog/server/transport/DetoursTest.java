@@ -7,6 +7,7 @@ import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
+import io.twinlog.protocol.wire.FrameWriter;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.security.Certificates;
 import io.twinlog.server.security.Credentials;
@@ -125,6 +126,19 @@ class DetoursTest {
         first.close();
         while (detour(TOKEN).next() instanceof Reply.Rejected rejected) {
             assertThat(rejected.code()).isEqualTo(ErrorCode.OVERLOADED);
+        }
+    }
+
+    @Test
+    void aRelayToAnAddressThatIsNoNodeOfTheClusterIsClosedWithoutAWord() throws IOException {
+        for (String token : List.of(TOKEN, "wrong")) {
+            try (var socket = sockets.createSocket("127.0.0.1", helper.port)) {
+                Request hello = new Request.Hello(Wire.LOWEST_VERSION, Wire.HIGHEST_VERSION, 0, token);
+                FrameWriter frames =
+                        new FrameWriter().addMagic(Wire.RELAY_MAGIC).addRelayTarget(manager.address());
+                socket.getOutputStream().write(frames.add(hello).finish().toByteArray());
+                assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            }
         }
     }
 }
