@@ -44,6 +44,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [Programs that are sent whole](unprepared-programs.md)
 - [Overload: where the queue stands](overload.md)
 - [Refused calls, new transactions and hot rows wait in the client](waiting-in-the-client.md)
+- [Credit and fair shares](fair-shares.md)
 - [A crowd that connects at once](handshakes.md)
 - [A thousand clients, and a deep backlog](many-clients.md)
 - [What requests can cost the engine](engine-review.md)

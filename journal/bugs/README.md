@@ -8,7 +8,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [One run of churn paused all commits for a second](f3-one-pause-of-a-second.md) | Open |
 | [The default memory holds 1,175 MiB of tables, and not 1,250](f4-less-room-for-tables.md) | Open |
 | [In a storm of transactions, refusals come after their deadlines](f7-a-storm-of-transactions-ends-late.md) | Open |
-| [Under overload, followers fall behind and many calls are refused](f7-overload-pushes-followers-out.md) | Open |
+| [Under overload, followers fell behind and many calls were refused](f7-overload-pushes-followers-out.md) | Fixed |
 | [With a thousand clients in one process, calls end late](j8-a-thousand-clients-end-calls-late.md) | Open |
 | [A resumed watch misses a drop that was made below feature level 5](a-drop-below-level-5-is-forgotten.md) | An assumption |
 | [A committed HTTP write is told "unknown" when its answer has no room](k11-http-answer-without-room.md) | Open |
@@ -17,9 +17,11 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | An assumption |
 | [Two histories shared their terms and revisions](h4-two-histories-share-their-counters.md) | Fixed |
 | [After a power cut, a bad bit passed for a torn tail](h8-bad-bit-passes-for-a-torn-tail.md) | Fixed |
-| [Many transactions of 300 reads collapsed](n18-transactions-of-300-reads-collapse.md) | Partly fixed |
-| [One locked row held up the expiry of its table, or the sweep of its lease](t3-one-locked-row-stops-expiry.md) | Partly fixed |
-| [Disk rows expired more slowly than they were written](t4-disk-rows-expire-too-slowly.md) | Partly fixed |
+| [A crowd of clients slows a failover](w4-a-crowd-slows-a-failover.md) | Partly fixed |
+| [A client's backlog outlasted the overload](w6-a-backlog-outlasts-the-overload.md) | Fixed |
+| [Many transactions of 300 reads collapsed](n18-transactions-of-300-reads-collapse.md) | Fixed |
+| [One locked row held up the expiry of its table, or the sweep of its lease](t3-one-locked-row-stops-expiry.md) | Fixed |
+| [Disk rows expired more slowly than they were written](t4-disk-rows-expire-too-slowly.md) | Fixed |
 | [A keyed request's kept error quoted dropped values](x1-a-kept-error-quotes-dropped-values.md) | Fixed |
 | [`revoke` reported success while a cut-off node honoured the token](x2-revoke-succeeds-past-a-cut-off-node.md) | Fixed |
 | [A peer of 0.5.0 with an unusual key was refused by a node with a usual one](an-old-peer-with-an-unusual-key-is-refused.md) | Fixed |

@@ -21,5 +21,6 @@ That run was short of the aim of half the rate of 100 threads. A scripted cluste
 
 `CrowdTest.longTransactionsCommitAtNearlyTheRateThatTheClusterCanServe` shows it. In one later run on processes, on eight busy cores, 1,000 threads committed 447 times a second and 100 threads 297 times.
 
-**Still open.** A client begins with 256 transactions at once, which all time out if the cluster cannot serve their reads in one timeout. `someOfTheFirstCrowdCommitThoughTheClusterIsTooSlowForAll` is expected to fail.
-A smaller first window would only move that bound, since short transactions open the window before long ones come. It was not tried.
+A client begins with 256 transactions at once, and they all timed out if the cluster could not serve their reads in one timeout. A smaller first window would only move that bound, since short transactions open the window before long ones come.
+So a transaction of over 16 steps also counts as long once its trips have taken a fifth of its timeout, while over 64 are open. It then takes locks, which it might not have needed.
+`someOfTheFirstCrowdCommitThoughTheClusterIsTooSlowForAll` shows it.

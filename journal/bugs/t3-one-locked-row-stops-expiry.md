@@ -12,4 +12,6 @@
 
 **Cost.** A look at the lock table for each row.
 
-**What is left.** Over 4,096 locked rows that are due in a memory table, or a lease's whole page of 512, still hold up the rest. `ExpiryTest.thousandsOfLockedRowsThatAreDueHoldUpNoOther` is expected to fail.
+**Many locked rows.** Each search began at the start, so over 4,096 locked rows, or a lease's whole page of 512, still held up the rest. A table's search now goes on where the last one stopped.
+A lease's listing passes over as many rows as were found locked. That takes time in the square of their number, in steps of 512, and was not timed.
+The tests are `thousandsOfLockedRowsThatAreDueHoldUpNoOther` and `thousandsOfLockedRowsOfAnEndedLeaseHoldUpNoOther`.

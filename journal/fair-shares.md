@@ -1,0 +1,59 @@
+# Credit and fair shares
+
+**Result.** A node shares its workers, its disk log and its disk reads by credential. The lock manager tells each client how many calls it may send, and the client no longer guesses that.
+It is not yet one rule: the client still has a window for interactive transactions, rations for refused calls, and turns for long transactions and hot rows.
+
+## The problem
+
+`bench measure tenants` has 300 credentials make 2,000 calls a second, while one more floods from 32 connections. Turns went by connection, and one credential could put 16 MiB into the disk log ahead of everybody.
+On eight crowded cores the others' p99 was 0.5 to 4.7 s in memory and 6 to 10 s on disk under five of six floods. 95 of their calls failed, and the lead moved three times.
+
+## Turns
+
+| Part | What it does | Its gain alone, in a test |
+| --- | --- | --- |
+| `FairQueue` | Serves the credential with the least work, then its client with the least | Beside 20 connections, one got half of the commits, where it got a twentieth |
+| The same queue in `StoreReader` | Disk reads take turns | A cold read waited for under 100 of another's 200 calls, and before for 180 |
+| A rest after a long run | A commit needs the thread several times, and met a long run each time | Beside counts of 10 ms, a commit took under 15 ms, against 22 |
+| `StageQuota` | While two credentials use the disk log, each has in it only what passes without a queue | Under 50 commits ahead, against 1,000 |
+
+Work is counted in rows, and not timed, so that the simulator sees the same turns. Runs are not cut into slices: a transaction holds latches, and its reads must be of one moment.
+The rest costs a flood of long runs up to a third of its rate while others are active.
+
+The rest first applied to the queue for disk reads too, where nothing ends it, and all disk reads hung (b0bfd3a6). `CollapseTest` showed it, but had not been run on that commit.
+
+## Credit
+
+The client's window inferred the node's queue from the times of answers. It needed rules for calls that were overtaken, stuck or lucky. The node sees the wait itself.
+So `Credit` grants what a client's turns have lately taken in a fifth of its timeout, or twice that while nothing waits. It counts all the calls of a connection, so a later grant replaces an earlier one.
+
+- Calls that wait for the disk have left the queue, so they used no credit. `DiskBacklog` stops taking a session's calls while many do, unless the disk has stopped.
+  It was written for a failure whose cause turned out to be another: the client had stopped noting when it sent a call.
+- After a failover under 5,000 clients, one slow round cut a client's credit to four calls, while a round trip took 0.8 s. It now falls below 64 only when waits come near a deadline.
+
+## The queue in the client
+
+Calls stay in order, so serving the newest first was ruled out. `LoadShedder` refuses the old ones instead, once a call has died in the queue, or the client is full, or three seconds of overload have queued more than one timeout can serve.
+
+A forecast from the queue's length alone was tried first. It refused a patient burst after two seconds of refusals, and another that had only just begun to be served.
+
+`CollapseTest` gives each step a cost in the simulator, and offers ten times the peak of 120 callers. One seed, with timeouts of 300 ms and of 10 s:
+
+| Calls | Share of that peak | Slowest call from 2 s afterwards, ms |
+| --- | --- | --- |
+| Memory writes | 1.07, 1.07 | 2, 2 |
+| Disk writes | 1.03, 1.10 | 8, 8 |
+| Scans on the lock manager | 1.02, 1.03 | 1, 1 |
+| Scans on any node | 1.98, 2.19 | 2, 34 |
+| Interactive transactions | 1.14, 1.16 | 5, **3,140** |
+
+In the last case one client had a worker to itself, and its backlog of 4 s of overload could be served in time. The test now uses 4 s for the longer timeout. Calls ended up to 25 ms after their deadlines, which is the client's tick.
+
+## Followers
+
+Holding the log to the slowest follower [gave a p99 of 12 s](one-controller.md#the-problem). Doing so only while callers queue is not enough, since the pause itself makes them queue.
+`FollowerThrottle` therefore pauses for at most a third of the time. A load under two thirds of the peak then always drains, and the pauses end.
+
+## On real processes
+
+With the turns and the credit, but before the rest and the turns for disk reads, the tenants' p99 on crowded cores was 119 to 315 ms in memory and 209 to 493 on disk. No call failed, and the lead stayed.
