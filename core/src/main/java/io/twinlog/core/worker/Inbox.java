@@ -21,15 +21,24 @@ final class Inbox {
     private static final int PROGRESS_BYTES = 1 << 20;
 
     final class Frame {
-        final byte[] bytes;
         final long arrivedNanos;
+        private final FrameBuffers.Buffer buffer;
+        private final int start;
+        private final int size;
         private int users = 1;
         private long progressNanos;
 
         private Frame(int length, long arrivedNanos) {
-            this.bytes = new byte[length];
+            this.buffer = buffers.withRoomFor(length);
+            this.start = buffer.take(length);
+            this.size = length;
             this.arrivedNanos = arrivedNanos;
             this.progressNanos = arrivedNanos;
+        }
+
+        /** They are overwritten once the frame has no users. */
+        ByteSource messages() {
+            return new ByteSource(buffer.bytes, start, size);
         }
 
         Frame retain() {
@@ -41,15 +50,17 @@ final class Inbox {
             if (--users > 0) {
                 return;
             }
+            buffer.release();
             if (equals(overdraft)) {
                 overdraft = null;
                 line.leave();
             } else {
-                account.add(-(long) FRAME_BYTES - bytes.length);
+                account.add(-(long) FRAME_BYTES - size);
             }
         }
     }
 
+    private final FrameBuffers buffers;
     private final Pool.Account account;
     private final Permit.Place line;
     private final ArrayDeque<Frame> frames = new ArrayDeque<>(4);
@@ -68,7 +79,8 @@ final class Inbox {
     /** Bytes that came when no frame could be begun. */
     private @Nullable ByteBuffer stash;
 
-    Inbox(Pool.Account account, Permit largeFrame) {
+    Inbox(FrameBuffers buffers, Pool.Account account, Permit largeFrame) {
+        this.buffers = buffers;
         this.account = account;
         this.line = largeFrame.newPlace();
     }
@@ -114,7 +126,7 @@ final class Inbox {
             return null;
         }
         int count = Math.min(in.remaining(), length - filled);
-        in.get(frame.bytes, filled, count);
+        in.get(frame.buffer.bytes, frame.start + filled, count);
         if ((filled + count) / PROGRESS_BYTES > filled / PROGRESS_BYTES) {
             frame.progressNanos = nowNanos;
         }
@@ -176,7 +188,7 @@ final class Inbox {
             frames.removeFirst().release();
         }
         if (unread == null && !frames.isEmpty()) {
-            unread = new ByteSource(first().bytes);
+            unread = first().messages();
         }
         return unread;
     }

@@ -131,7 +131,7 @@ final class Intake {
         worker.screened.read(in);
         if (worker.screened.isRenewal() && binding != null) {
             Call call = worker.newCall(session);
-            call.read(session, frame, new ByteSource(frame.bytes, start, in.position() - start), frame.arrivedNanos);
+            call.read(session, frame, new ByteSource(in.array(), start, in.position() - start), frame.arrivedNanos);
             call.binding = binding;
             var _ = dispatch(call);
         }

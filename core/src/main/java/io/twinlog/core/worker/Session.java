@@ -81,7 +81,7 @@ public final class Session {
         waiting = place.budget.waiting().newAccount();
         answers = place.budget.answers().newAccount();
         diskBacklog = new DiskBacklog(waiting, place.budget.waiting().capacityBytes());
-        inbox = new Inbox(requests, place.budget.requests().beside());
+        inbox = new Inbox(worker.frameBuffers, requests, place.budget.requests().beside());
         outbox = new Outbox(place, worker.replies, outlet, answers, () -> worker.attendTo(this));
         largeRuns = place.budget.largeRun().newCaller();
         largeAnswers = place.budget.largeAnswer().newCaller();
@@ -171,10 +171,11 @@ public final class Session {
             greet(Objects.requireNonNull(inbox.unread()));
             return;
         }
-        ByteSource in = new ByteSource(frame.bytes);
+        ByteSource in = frame.messages();
+        int start = in.position();
         boolean pinged = false;
         while (in.hasRemaining() && !closed) {
-            RequestDecoder.checkStart(in.position());
+            RequestDecoder.checkStart(in.position() - start);
             if (EncodedCall.comesNext(in)) {
                 intake.screenCall(frame, in);
             } else if (EncodedProgram.comesNext(in)) {

@@ -37,6 +37,7 @@ public final class Worker {
     final Workplace place;
     final Desk desk;
     final FairQueue<Intake> queue = new FairQueue<>();
+    final FrameBuffers frameBuffers = new FrameBuffers();
     final ReplyWriter replies = new ReplyWriter();
     final Transactions transactions = new Transactions();
     final ParkedCalls parked;
