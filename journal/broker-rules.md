@@ -11,7 +11,16 @@ Release 0.5.0 shared only users and client IDs, and only among Artemis brokers. 
 | Columns of the user's row | A `put` of the user would erase its denials |
 | **A row for each subject** | One more get in the read of the user. The nodes' filters answer for absent keys |
 
-Reading a role's row with each of its users would make one change cost a read for every user. So a broker reads a shared row once, keeps it, and computes its connections' rights again in memory.
+A user's rights come from several rows, and ending a subscription cannot be undone, so those rows must be of one moment.
+The times are from a change of a role until the last of its connections on one broker had heard, three changes in each of two runs, on eight cores of a crowded machine.
+
+| how a broker learns a shared row | 20,000 users, s | 200,000 users, s | verdict |
+| --- | --- | --- | --- |
+| It reads it apart from the users, and keeps it (2f26361a) | | | Wrong. A permission that one transaction moved from a user to its role seemed to be in neither (`BrokerTest.aPermissionThatMovesBetweenSubjectsIsNeverMissed`) |
+| In each user's read. A change has all its users read again (c829ea4c) | 0.37 to 0.86 | 2.7 to 4.6 | Right, and slow |
+| **The same, but a change is applied from the watch, once both tables' watches have passed it** | 0.13 to 0.45 | 1.0 to 1.8 | Only users that have changed too, or were read since, are read again |
+
+What is left is computing each connection's rights, on the one thread of the logins. New logins wait behind that.
 
 What should a user with no rule be allowed? Everything, at first, or the brokers of 0.5.0 would stop. If that held for each user, losing a role could gain it every topic. If it held for an empty table, so could removing the last rule.
 So an empty list differs from a null, and the first `allow` gives `all` empty lists.
@@ -29,6 +38,8 @@ Mosquitto accepts a wide subscription and filters each message. We refuse a filt
 
 A program cannot sum a scan, and an interactive transaction over 50 brokers' rows would conflict all the time. So a broker raises its number and reads the others in one call, and decides afterwards.
 The first in the serial order sees the room, so two never take the last place. The price is that a refused claim stands for a round trip, and can hide a place that was freed meanwhile.
+
+200,000 admissions ran at 24,000 and 20,000 a second under one tenant's limit, and at 21,000 and 16,000 with none, so its cost is below that machine's noise.
 
 A device with a limit of one must be able to replace its own dead connection, so the same call reads the ID's owner. A place is given back only after the ID's row has gone. Otherwise a third device could take the place, and the first could still return as a takeover.
 
@@ -59,3 +70,17 @@ Every session asks its own `SecurityStore` before each of these, so the plugin w
 
 They are left to other login modules only with `otherUsers`. Release 0.5.0 refused them, so a guest module that is meant for other protocols would have begun to admit any MQTT client.
 Artemis may remember a deleted user for ten seconds, and that must not pass for another module's word.
+
+## A fleet that reconnects to Artemis
+
+`ConnectBenchmark` connects 10,000 devices with new users at once, to stock Artemis with its properties files and to the plugin in turn. This is one run of six rounds for each kind of password, on eight cores of a crowded machine, which also ran three nodes and the driver.
+
+| seconds | first round | later rounds |
+| --- | --- | --- |
+| Artemis's default hash, stock | 6.3 | 2.6, 3.1, 3.6, 3.7, 3.3 |
+| The same, with the plugin | 10.8 | 2.4, 3.3, 2.5, 1.9, 3.3 |
+| Plain text, stock | 3.0 | 1.5, 1.4, 1.3, 1.3, 1.3 |
+| Unsalted SHA-256, with the plugin | 4.3 | 2.1, 1.9, 1.8, 2.3, 1.6 |
+
+The aim of 1.15 times is met only by a warm broker with the default hash. There the plugin gains by checking one of the hash's four blocks, as an import keeps it.
+In a profile with the unsalted hash, the compiler took 45% of the broker's processor time, and stacks with any Twinlog code 18%. Sweeping Artemis's cache of logins was the largest single part, at 2%. Nothing was changed for it.

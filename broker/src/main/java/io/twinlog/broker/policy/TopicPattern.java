@@ -4,7 +4,6 @@ import io.twinlog.protocol.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,6 @@ public record TopicPattern(TopicFilter template, boolean hasNames) {
     static final TopicPattern EVERYTHING = new TopicPattern(TopicFilter.of(TopicFilter.REST), false);
 
     private static final Pattern PLACEHOLDER = Pattern.compile("%[uct%]");
-    private static final Pattern SPECIAL = Pattern.compile("[/+#]");
 
     /** @throws IllegalArgumentException with what is wrong with it */
     public static TopicPattern parse(String text) {
@@ -29,9 +27,7 @@ public record TopicPattern(TopicFilter template, boolean hasNames) {
         require(!text.contains(","), text, "has a comma. Write + for that level");
         require(!PLACEHOLDER.matcher(text).replaceAll("").contains("%"), text, "has a % that is not %u, %c, %t or %%");
         require(
-                levels.stream()
-                        .noneMatch(level ->
-                                level.length() > 1 && SPECIAL.matcher(level).find()),
+                levels.stream().noneMatch(level -> level.length() > 1 && hasSpecialCharacter(level)),
                 text,
                 "has a + or # that is not a whole level");
         require(!levels.subList(0, levels.size() - 1).contains(TopicFilter.REST), text, "goes on after a #");
@@ -60,8 +56,7 @@ public record TopicPattern(TopicFilter template, boolean hasNames) {
                 return Optional.empty();
             }
             boolean reachesSystemTopics = levels.isEmpty() && filled.startsWith("$") && !level.startsWith("$");
-            if (reachesSystemTopics
-                    || (level.contains("%") && SPECIAL.matcher(filled).find())) {
+            if (reachesSystemTopics || (level.contains("%") && hasSpecialCharacter(filled))) {
                 levels.add(TopicFilter.REST);
                 return denies ? Optional.of(new TopicFilter(List.copyOf(levels))) : Optional.empty();
             }
@@ -70,22 +65,27 @@ public record TopicPattern(TopicFilter template, boolean hasNames) {
         return Optional.of(new TopicFilter(List.copyOf(levels)));
     }
 
+    private static boolean hasSpecialCharacter(String level) {
+        return level.contains("/") || level.contains(TopicFilter.ONE) || level.contains(TopicFilter.REST);
+    }
+
     private static @Nullable String fill(String level, Names names) {
         StringBuilder filled = new StringBuilder();
-        Matcher placeholders = PLACEHOLDER.matcher(level);
-        while (placeholders.find()) {
-            String name = switch (placeholders.group()) {
-                case "%u" -> names.user;
-                case "%c" -> names.clientId;
-                case "%t" -> names.tenant;
+        int done = 0;
+        for (int sign = level.indexOf('%'); sign >= 0; sign = level.indexOf('%', done)) {
+            String name = switch (level.charAt(sign + 1)) {
+                case 'u' -> names.user;
+                case 'c' -> names.clientId;
+                case 't' -> names.tenant;
                 default -> "%";
             };
             if (name == null) {
                 return null;
             }
-            placeholders.appendReplacement(filled, Matcher.quoteReplacement(name));
+            filled.append(level, done, sign).append(name);
+            done = sign + 2;
         }
-        return placeholders.appendTail(filled).toString();
+        return filled.append(level, done, level.length()).toString();
     }
 
     @Override
