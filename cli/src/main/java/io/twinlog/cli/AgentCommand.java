@@ -4,8 +4,10 @@ import io.twinlog.agent.Agent;
 import io.twinlog.agent.RabbitMqRules;
 import io.twinlog.broker.Broker;
 import io.twinlog.broker.BrokerTables;
+import io.twinlog.client.TableBuilder;
 import io.twinlog.client.socket.Addresses;
 import io.twinlog.command.ClientOptions;
+import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Limits;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -92,7 +94,11 @@ final class AgentCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "--ttl-ms must be from " + Limits.LEASE_MIN_TTL_MS + " to " + Limits.LEASE_MAX_TTL_MS);
         }
-        InetSocketAddress forRabbitMq = http == null ? null : httpAddress(http);
+        // A bad name would otherwise be tried for ever, as if the cluster were down.
+        var _ = TableBuilder.diskTable(tables + "_users")
+                .key("name", ColumnType.STRING)
+                .build();
+        InetSocketAddress forRabbitMq = http == null ? null : httpAddress(http, insecure);
         Broker broker = Broker.of(name, client.addresses(), client::optionsFor)
                 .tables(tables)
                 .ttl(Duration.ofMillis(ttlMs))
@@ -109,7 +115,7 @@ final class AgentCommand implements Callable<Integer> {
         return ExitCodes.OK;
     }
 
-    private InetSocketAddress httpAddress(String text) throws IOException {
+    static InetSocketAddress httpAddress(String text, boolean insecure) throws IOException {
         InetSocketAddress named = Addresses.parse(text);
         InetAddress host = InetAddress.getByName(named.getHostString());
         if (!host.isLoopbackAddress() && !insecure) {
