@@ -19,7 +19,7 @@ record Form(Map<String, List<String>> fields) {
                     .build(query)
                     .parameters());
         } catch (IllegalArgumentException quotesThePassword) {
-            throw new IllegalArgumentException("the form has a malformed % escape");
+            throw new IllegalArgumentException("the form has a malformed escape");
         }
     }
 

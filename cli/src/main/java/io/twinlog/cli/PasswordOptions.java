@@ -64,6 +64,7 @@ final class PasswordOptions {
     }
 
     /** Any bytes, but for one line end at the end. A terminal does not show them. */
+    @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again.
     static byte[] read() throws IOException {
         Console terminal = System.console();
         if (terminal != null && terminal.isTerminal()) {
