@@ -6,13 +6,13 @@ import io.twinlog.protocol.program.Program;
 /** What one session may do. Each check throws a {@link io.twinlog.protocol.Failure} for what is not allowed. */
 public interface Access {
     /** Allows everything, for a node that asks for no credentials. */
-    Access OPEN = new Unchecked("");
+    Access OPEN = unchecked("");
+
+    static Access unchecked(String principal) {
+        return new Unchecked(principal, Caps.NONE);
+    }
 
     record Unchecked(String principal, Caps caps) implements Access {
-        public Unchecked(String principal) {
-            this(principal, Caps.NONE);
-        }
-
         @Override
         public boolean isAdmin() {
             return true;

@@ -92,7 +92,7 @@ public final class Session {
     /** Makes a session for the store's own calls, which need no hello. */
     Session(Worker worker, Outlet outlet) {
         this(worker, outlet, Authenticator.OPEN);
-        link = new LoopLink(this, new Access.Unchecked(FairQueue.OWN_WORK));
+        link = new LoopLink(this, Access.unchecked(FairQueue.OWN_WORK));
         identify(link.access());
         outbox.sendNoSchema();
     }

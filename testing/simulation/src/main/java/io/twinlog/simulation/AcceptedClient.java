@@ -53,8 +53,7 @@ final class AcceptedClient implements Outlet, Socket.Reader {
         this.observers = List.copyOf(observers);
         this.task = task;
         this.socket = socket;
-        this.session =
-                worker.open(this, (token, _) -> token.startsWith(NAMED) ? new Access.Unchecked(token) : Access.OPEN);
+        this.session = worker.open(this, (token, _) -> token.startsWith(NAMED) ? Access.unchecked(token) : Access.OPEN);
         socket.read(this);
     }
 

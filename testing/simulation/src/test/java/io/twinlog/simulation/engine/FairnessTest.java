@@ -156,7 +156,7 @@ class FairnessTest extends EngineScenario {
     }
 
     private RawSession sessionOf(String credential) {
-        return new RawSession(cluster, manager(), Wire.HIGHEST_VERSION, new Access.Unchecked(credential));
+        return new RawSession(cluster, manager(), Wire.HIGHEST_VERSION, Access.unchecked(credential));
     }
 
     @Test
