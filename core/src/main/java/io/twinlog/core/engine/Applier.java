@@ -150,8 +150,11 @@ final class Applier implements Backlog.Listener, AutoCloseable {
     /** A part that is read from a lock manager's tail goes only once that is committed. */
     void readCopy(byte[] cursor, Consumer<CopyPart> done, Role role) {
         Supplier<Runnable> reader = () -> {
-            MemoryCopy copy =
-                    new MemoryCopy(memory(), cursor, context.settings().copyPartBytes());
+            MemoryCopy copy = new MemoryCopy(
+                    memory(),
+                    cursor,
+                    context.settings().copyPartBytes(),
+                    context.logs().featureLevel());
             return () -> done.accept(new CopyPart(appliedIndex, copy.content(), copy.next()));
         };
         if (role instanceof Role.Leading leading) {

@@ -54,6 +54,10 @@ public final class MemoryTable {
         }
     }
 
+    public boolean isHashed() {
+        return index != null;
+    }
+
     public boolean isIndex() {
         return indexed != null;
     }
@@ -149,6 +153,10 @@ public final class MemoryTable {
 
     public void willNeed(byte[] key, int keyOffset, int keyLength) {
         willNeed(new RowKey(key, keyOffset, keyLength));
+    }
+
+    boolean scanHashes(int firstHash, int endHash, byte @Nullable [] after, RowVisitor visitor) {
+        return sole.scanHashes(this, firstHash, endHash, after, visitor) == TableAccess.ENDED;
     }
 
     int hashOf(RowKey key) {

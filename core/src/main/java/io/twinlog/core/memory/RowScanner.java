@@ -48,11 +48,9 @@ final class RowScanner {
             byte @Nullable [] after,
             boolean forWrite,
             RowVisitor visitor) {
-        owner = table.owner;
-        window = FIRST_WINDOW;
-        use = Cursor.RANGE | (forWrite ? Cursor.WRITE : Cursor.READ);
+        begin(table, forWrite);
         if (table.index != null && from.length == 0 && to == null) {
-            return scanAllHashes(table, after, visitor);
+            return scanHashes(table, 0, HashIndex.HASH_LIMIT, after, forWrite, visitor);
         }
         int hash = table.hash(from, 0, from.length);
         return after != null && Arrays.compareUnsigned(after, from) >= 0
@@ -159,9 +157,23 @@ final class RowScanner {
         return shared < bound.length && (shared == length || Byte.compareUnsigned(key[shared], bound[shared]) < 0);
     }
 
-    private int scanAllHashes(MemoryTable table, byte @Nullable [] after, RowVisitor visitor) {
+    private void begin(MemoryTable table, boolean forWrite) {
+        owner = table.owner;
+        window = FIRST_WINDOW;
+        use = Cursor.RANGE | (forWrite ? Cursor.WRITE : Cursor.READ);
+    }
+
+    /** @param after null, or a key whose hash is in the range */
+    int scanHashes(
+            MemoryTable table,
+            int firstHash,
+            int endHash,
+            byte @Nullable [] after,
+            boolean forWrite,
+            RowVisitor visitor) {
+        begin(table, forWrite);
         HashIndex index = table.hashIndex();
-        int next = 0;
+        int next = firstHash;
         if (after != null) {
             int hash = table.hash(after, 0, after.length);
             int outcome = scanRange(table, hash, after, true, null, visitor);
@@ -170,12 +182,12 @@ final class RowScanner {
             }
             next = hash + 1;
         }
-        for (int warmEnd = 0; next < HashIndex.HASH_LIMIT; next = index.hashAfterBucketOf(next)) {
+        for (int warmEnd = 0; next < endHash; next = index.hashAfterBucketOf(next)) {
             if (next >= warmEnd) {
                 warmEnd = warmBuckets(index, next);
             }
             long bucket = cursor.openBucket(index, next, (use & Cursor.WRITE) != 0);
-            int outcome = bucket == 0 ? BUSY : scanBucket(table, bucket, next, visitor);
+            int outcome = bucket == 0 ? BUSY : scanBucket(table, bucket, next, endHash, visitor);
             if (outcome != ENDED) {
                 return outcome;
             }
@@ -183,9 +195,9 @@ final class RowScanner {
         return ENDED;
     }
 
-    private int scanBucket(MemoryTable table, long bucket, int lowestHash, RowVisitor visitor) {
+    private int scanBucket(MemoryTable table, long bucket, int lowestHash, int endHash, RowVisitor visitor) {
         int count = sortEntries(bucket, lowestHash);
-        for (int i = 0; i < count; i++) {
+        for (int i = 0; i < count && TaggedAddress.tag(sorted[i]) < endHash; i++) {
             long block = TaggedAddress.block(sorted[i]);
             int outcome = Block.kind(block) == Block.ROW
                     ? (visit(block, visitor) ? ENDED : STOPPED)

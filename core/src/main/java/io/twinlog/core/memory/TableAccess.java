@@ -255,6 +255,15 @@ public final class TableAccess implements AutoCloseable {
         }
     }
 
+    int scanHashes(MemoryTable table, int firstHash, int endHash, byte @Nullable [] after, RowVisitor visitor) {
+        RowScanner scanner = beginScan(table);
+        try {
+            return scanner.scanHashes(table, firstHash, endHash, after, false, visitor);
+        } finally {
+            runningScans--;
+        }
+    }
+
     private RowScanner beginScan(MemoryTable table) {
         checkReadable(table);
         if (runningScans == scanners.length) {

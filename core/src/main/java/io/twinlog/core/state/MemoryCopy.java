@@ -1,6 +1,10 @@
 package io.twinlog.core.state;
 
 import io.twinlog.core.commit.Gate;
+import io.twinlog.core.memory.MemoryTable;
+import io.twinlog.core.memory.RowVisitor;
+import io.twinlog.core.memory.SlicedScan;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Index;
@@ -25,6 +29,10 @@ public final class MemoryCopy {
 
     private final MemoryState state;
     private final boolean first;
+
+    /** Whether hashed tables go by a {@link SlicedScan}. A cursor then has its slice bits, plus one, above its table's id. */
+    private final boolean sliced;
+
     private final boolean listsLackedEntries;
     private final ByteSink rows;
     private final CRC32C keyHash = new CRC32C();
@@ -35,13 +43,17 @@ public final class MemoryCopy {
 
     /** Reads the rows at once, at the tail. Indexes are left out, because the joiner derives them from the rows. It
      * must not derive more than the builds have made so far, for which there may be no room. */
-    public MemoryCopy(MemoryState state, byte[] cursor, int partBytes) {
+    public MemoryCopy(MemoryState state, byte[] cursor, int partBytes, int featureLevel) {
         this.state = state;
         this.rows = new ByteSink(partBytes + partBytes / 8);
         this.listsLackedEntries = buildsMemoryIndex(state.schema());
         this.first = cursor.length == 0;
         ByteSource in = new ByteSource(cursor);
-        int fromTable = first ? 0 : in.readVarInt();
+        long place = first ? 0 : in.readVarLong();
+        int fromTable = (int) place;
+        int order = (int) (place >>> Integer.SIZE);
+        // The first part decides, since every source of a copy must divide its rows in the same way.
+        this.sliced = first ? featureLevel >= FeatureLevel.RELEASE_0_6 : order != 0;
         byte[] after = first ? null : in.readBytes();
         this.stripe = in.hasRemaining() ? in.readByte() : 0;
         this.stripes = in.hasRemaining() ? in.readByte() : 1;
@@ -52,7 +64,11 @@ public final class MemoryCopy {
                     && exists
                     && next == null
                     && !state.tables().table(id).isIndex()) {
-                readTable(id, id == fromTable ? after : null, partBytes);
+                boolean resumes = after != null && id == fromTable;
+                SlicedScan scan = resumes
+                        ? new SlicedScan(order - 1)
+                        : SlicedScan.fitting(state.tables().table(id));
+                readTable(id, scan, resumes ? after : null, partBytes);
             }
         }
         if (listsLackedEntries) {
@@ -67,21 +83,29 @@ public final class MemoryCopy {
                 .anyMatch(index -> index.state() == Index.State.BUILDING);
     }
 
-    private void readTable(int id, byte @Nullable [] after, int partBytes) {
-        state.tables().owned(id).scan(START, null, after, (row, keyLength, valueLength) -> {
-            if (stripes == 1 || stripeOf(row, keyLength) == stripe) {
+    private void readTable(int id, SlicedScan scan, byte @Nullable [] after, int partBytes) {
+        MemoryTable table = state.tables().owned(id);
+        boolean byParts = sliced && table.isHashed();
+        long place = sliced ? ((scan.sliceBits() + 1L) << Integer.SIZE) | id : id;
+        RowVisitor reader = (row, keyLength, valueLength) -> {
+            if (byParts || stripes == 1 || stripeOf(row, keyLength) == stripe) {
                 rows.writeVarLong((long) id << 1).writeBytes(row, 0, keyLength);
                 rows.writeOptionalBytes(row, keyLength, valueLength);
             }
             readBytes += keyLength + valueLength;
             if (rows.size() >= partBytes || readBytes >= 2L * partBytes) {
                 next = new ByteSink()
-                        .writeVarLong(id)
+                        .writeVarLong(place)
                         .writeBytes(row, 0, keyLength)
                         .toByteArray();
             }
             return next == null;
-        });
+        };
+        if (byParts) {
+            scan.visit(table, part -> part % stripes == stripe, after, reader);
+        } else {
+            table.scan(START, null, after, reader);
+        }
     }
 
     private long stripeOf(byte[] row, int keyLength) {
