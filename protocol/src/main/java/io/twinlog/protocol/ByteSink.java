@@ -99,10 +99,6 @@ public final class ByteSink {
 
     /** Seven bits a byte, low bits first. Negative numbers take ten bytes. */
     public ByteSink writeVarLong(long value) {
-        return (value & ~0x7FL) == 0 ? writeByte((int) value) : writeLongerVarLong(value);
-    }
-
-    private ByteSink writeLongerVarLong(long value) {
         int at = reserve(10);
         long rest = value;
         while ((rest & ~0x7FL) != 0) {

@@ -65,10 +65,6 @@ public final class ByteSource {
     }
 
     public long readVarLong() {
-        return position < limit && array[position] >= 0 ? array[position++] : readLongerVarLong();
-    }
-
-    private long readLongerVarLong() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             int next = readByte();

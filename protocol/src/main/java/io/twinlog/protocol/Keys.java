@@ -58,12 +58,9 @@ public final class Keys {
     /** Appends the encoded value at {@code offset} as a key column. */
     public static void append(byte[] value, int offset, ByteSink key) {
         int tag = value[offset];
-        if (Values.hasLength(tag)) {
-            appendEscaped(value, offset, key);
-            return;
-        }
         key.writeByte(tag);
         switch (tag) {
+            case Values.NULL -> {}
             case Values.BOOL -> key.writeBoolean(value[offset + 1] != 0);
             case Values.INT64 -> key.writeLong(Values.bits(value, offset) ^ Long.MIN_VALUE);
             case Values.DOUBLE -> {
@@ -71,24 +68,16 @@ public final class Keys {
                 long bits = Double.doubleToLongBits(Double.longBitsToDouble(Values.bits(value, offset)) + 0.0);
                 key.writeLong(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE);
             }
-            default -> {}
+            default -> {
+                int end = Values.end(value, offset);
+                int at = Values.contentStart(value, offset);
+                for (int zero = nextZero(value, at, end); zero < end; zero = nextZero(value, at, end)) {
+                    key.writeRaw(value, at, zero + 1 - at).writeByte(ESCAPED_ZERO);
+                    at = zero + 1;
+                }
+                key.writeRaw(value, at, end - at).writeByte(0).writeByte(END);
+            }
         }
-    }
-
-    private static void appendEscaped(byte[] value, int offset, ByteSink key) {
-        int end = Values.end(value, offset);
-        int from = Values.contentStart(value, offset);
-        key.writeByte(value[offset]);
-        for (int zero = nextZero(value, from, end); zero < end; zero = nextZero(value, from, end)) {
-            key.writeRaw(value, from, zero + 1 - from).writeByte(ESCAPED_ZERO);
-            from = zero + 1;
-        }
-        int length = end - from;
-        int at = key.reserve(length + 2);
-        byte[] out = key.array();
-        System.arraycopy(value, from, out, at, length);
-        out[at + length] = 0;
-        out[at + length + 1] = END;
     }
 
     /** Appends the key column at {@code offset} as a value, and returns where the next column starts. */
@@ -164,14 +153,11 @@ public final class Keys {
     /** Eight bytes at a time: keys are built several times in every transaction. */
     private static int nextZero(byte[] array, int from, int end) {
         int at = from;
-        if (end - from >= Long.BYTES) {
-            // The last word overlaps the one before it.
-            for (int last = end - Long.BYTES; ; at = Math.min(at + Long.BYTES, last)) {
-                long word = Long.reverseBytes((long) ByteSink.LONG.get(array, at));
-                long zeros = (word - 0x0101010101010101L) & ~word & 0x8080808080808080L;
-                if (zeros != 0 || at == last) {
-                    return at + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
-                }
+        for (; at <= end - Long.BYTES; at += Long.BYTES) {
+            long word = Long.reverseBytes((long) ByteSink.LONG.get(array, at));
+            long zeros = (word - 0x0101010101010101L) & ~word & 0x8080808080808080L;
+            if (zeros != 0) {
+                return at + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
             }
         }
         while (at < end && array[at] != 0) {

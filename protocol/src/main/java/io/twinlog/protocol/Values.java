@@ -83,15 +83,10 @@ public final class Values {
         }
     }
 
-    /** Whether the tag is that of a string or of bytes. */
-    public static boolean hasLength(int tag) {
-        return (tag - STRING) >>> 1 == 0;
-    }
-
     /** Where the content of the well-formed value at {@code offset} starts, past its tag and any length. */
     public static int contentStart(byte[] array, int offset) {
         int at = offset + 1;
-        if (hasLength(array[offset])) {
+        if (array[offset] == STRING || array[offset] == BYTES) {
             while (array[at++] < 0) {}
         }
         return at;
@@ -99,13 +94,6 @@ public final class Values {
 
     /** Where the well-formed value at {@code offset} ends. */
     public static int end(byte[] array, int offset) {
-        // The usual value is short, and this much is small enough to be inlined.
-        return hasLength(array[offset]) && array[offset + 1] >= 0
-                ? offset + 2 + array[offset + 1]
-                : endOfAny(array, offset);
-    }
-
-    private static int endOfAny(byte[] array, int offset) {
         int at = offset + 1;
         return switch (array[offset]) {
             case NULL -> at;

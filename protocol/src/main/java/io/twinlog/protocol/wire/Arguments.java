@@ -14,7 +14,8 @@ final class Arguments {
     static void check(byte[] array, int start, int end) {
         int count = 0;
         for (int at = start; at < end; count++) {
-            int length = Values.hasLength(array[at]) && at + 1 < end ? array[at + 1] : -1;
+            boolean hasLength = array[at] == Values.STRING || array[at] == Values.BYTES;
+            int length = hasLength && at + 1 < end ? array[at + 1] : -1;
             if (length >= 0 && length <= end - at - 2) {
                 if (array[at] == Values.STRING) {
                     Texts.requireUtf8(array, at + 2, at + 2 + length);
