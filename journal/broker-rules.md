@@ -84,3 +84,6 @@ Artemis may remember a deleted user for ten seconds, and that must not pass for 
 
 The aim of 1.15 times is met only by a warm broker with the default hash. There the plugin gains by checking one of the hash's four blocks, as an import keeps it.
 In a profile with the unsalted hash, the compiler took 45% of the broker's processor time, and stacks with any Twinlog code 18%. Sweeping Artemis's cache of logins was the largest single part, at 2%. Nothing was changed for it.
+
+12,000 devices that give up after 5 s got into two new brokers in 9 s, in each of three runs. In a fourth, with two other clusters and their brokers on the same cores, they took 34 s and a connected device's publish waited 5.1 s.
+That run's cause was not found. [An earlier run](broker-users.md#one-rule) on shared cores collapsed too.
