@@ -55,6 +55,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [What a prepared transaction costs the lock manager and the client](transaction-cost.md)
 - [Followers apply beside their loop](appliers.md)
 - [Ten thousand watches](many-watches.md)
+- [Coming back: restarts, copies and lost zones](coming-back.md)
 - [What a call costs the client](client-cost.md)
 - [The processor at the brief's load](light-load.md)
 - [How many threads run the wave, and where it ends](threads-by-load.md)

@@ -62,6 +62,9 @@ On eight cores of a crowded machine, one run of `watch-freeze` at 40,000 a secon
 On those eight cores, 1,000 watches of the whole table still took the wave's p99 from 6.6 to 22.7 ms, where the aim was at most three times as much. With 100 it was 7.2 ms.
 The watchers' process took 3.2 of the cores. Each of its watches wakes a thread for each batch, and makes its own rows of the shared changes.
 
+A profile of that process later put 57% of its time in waking threads, and 22% in making rows. A node now holds full batches until the gathering ends, so that several share one wake-up. The watches of one client share their rows (`Decoding`).
+Together these took the process from 4.1 cores to 2.25, in one run each. The machine was too crowded to judge the wave's p99.
+
 ## What failed, and what was not built
 
 - **A scan that started again within its pass.** The scan that begins at the newest place served watches one by one until its budget was spent. A pass now ends when its scan reaches the end of the log.

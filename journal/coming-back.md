@@ -1,0 +1,54 @@
+# Coming back: restarts, copies and lost zones
+
+## Five of nine are killed
+
+Nine nodes had three cores each and TLS, on one quiet machine, under a wave of 60,000 a second over two million devices. The lock manager and four others were killed, and started 2 s later.
+0.5.0 and a build just before b7382395 ran in turn, three times each. Times are seconds after the kill.
+
+| | 0.5.0 | Now | Aim |
+| --- | --- | --- | --- |
+| The last node listens | 4.9, 4.5, 4.6 | 3.7, 3.6, 3.6 | |
+| There is a lock manager | 6.1, 7.0, 6.5 | 5.0, 4.9, 4.7 | |
+| Time with no commit | 7.0, 7.8, 7.4 | 5.5, 5.5, 5.3 | 4 |
+| 98% of the devices are back | 26.6, 27.8, 27.3 | 17.9, 18.4, 17.9 | 10 |
+
+**Both aims are missed.** No timer is to blame, and opening RocksDB takes a tenth of a second. The time goes to code that is not yet compiled.
+
+- 1.5 s until a node listens. The largest part is setting up TLS.
+- 1.2 s until every seat has vouched for the disks. A node makes dozens of handshakes with the JDK's TLS, on two threads, while its compilers take more than a core.
+- 0.6 s from the registration to the first commit of the wave. That was not taken apart.
+- 12.5 s to admit the devices. The lock manager used 28 s of processor time in them, so this follows the highest rate. Most of that row's gain comes from other work on that rate.
+
+| Change | What it gains by itself | How that was seen |
+| --- | --- | --- |
+| An ahead-of-time cache of a node's classes | The main thread used 1.4 to 1.7 s before listening, and not 2.1 to 2.6 | Three starts each, in turn, on a crowded machine |
+| TLS is set up without Bouncy Castle, whose signed jars no cache can hold. RocksDB is unpacked meanwhile | They were 12% and 6% of that thread's samples | A profile; not timed alone |
+| The rehearsal waits until the node is ready | It was 1.2 s of processor time beside the handshakes | The same |
+| A restarted node that wins the election hands the lead to a survivor before the reset | It takes 20 to 70 ms. On 0.5.0 the one run with a restarted lock manager was the slowest, by 0.5 s | The runs above; `PowerCutTest` |
+| No copy begins until the memory log is known to have a leader | On 0.5.0 the restarted nodes began a copy that the reset threw away | Logs; not timed alone |
+
+Parsing the key with the JDK was not enough to keep Bouncy Castle out. Netty's server context loads it in a self-test, so the peers' context is now made directly.
+BoringSSL would make the handshakes cheaper, but it [refuses some nodes' keys](bugs/boringssl-refuses-a-nodes-certificate.md).
+
+A checkout makes the cache with each build. An installation needs `scripts/make-start-cache`, and the container image has none.
+Making it at a node's first start was not built: a container would then pay ten seconds at every start, or run a second JVM inside the node's memory limit.
+
+## The drill stays
+
+JDK 25 can also cache method profiles, which might have replaced the [drill](warm-successor.md). We tried the best case, a cache that was trained on the wave itself.
+A new node then admitted 500,000 devices with 6.6 and 5.5 s of its loop and workers, against 7.9 and 6.5 s with the profiles switched off. The cache holds no compiled code, so the compilers still have all their work to do.
+The drill gains [a factor of ten](after-a-failover.md#why-small-machines-were-slow). So it stays, and the cache holds no profiles.
+
+A drill that is overtaken by a takeover now notices within 10 ms, and abandons its open calls. A cluster of seven seats or more has two heirs in line, because a drill takes longer than the ten seconds between two kills. Neither change was timed.
+
+## Copying the memory tables
+
+A profile of a copy of four million devices showed three kinds of waste, all because rows arrive in the order of their hashes.
+
+| Waste | Change | Evidence |
+| --- | --- | --- |
+| A segment of the hash index fills from its start, and was counted at nearly every insert | It is judged by the buckets just filled, and split early | Growth fell from 37% of the writers' samples to 13% |
+| The loop took rounds of rows for itself once they were 20 ms old, and received nothing meanwhile | A round of copied rows starts at once, and the loop waits only when three are queued | That was 28% of the loop's samples, and is gone from its profile |
+| A run of hashes belongs to one applier. Each source scanned every row, and kept those of its stripe | From level 5 a copy takes a slice of each part in turn (`SlicedScan`), and a stripe is a set of parts | Not timed alone |
+
+With the first two, the copy took 10.1 s and not 16.7, in one run each on a crowded machine. The second run also met cheaper page faults.
