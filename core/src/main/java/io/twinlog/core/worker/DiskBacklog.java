@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class DiskBacklog {
     private static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long LEAST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MOST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     // The part of the room for waiting calls that counts as many, when waits are short and when they are long.
@@ -42,6 +43,6 @@ final class DiskBacklog {
     boolean isFull(long nowNanos) {
         return calls > 0
                 && waiting.heldBytes() > roomBytes / (lastWaitNanos > LONG_WAIT_NANOS ? PART_IF_SLOW : PART_IF_QUICK)
-                && nowNanos - movedNanos < Math.min(2 * lastWaitNanos, MOST_PATIENCE_NANOS);
+                && nowNanos - movedNanos < Math.clamp(2 * lastWaitNanos, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
     }
 }

@@ -16,6 +16,7 @@ import io.twinlog.core.port.Coverage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -88,6 +89,25 @@ class CollapseTest extends EngineScenario {
         assertThat(failed).as("failures afterwards").isZero();
         assertThat(slowestNanos).as("the slowest call afterwards").isLessThan(200 * MILLISECOND);
         assertThat(cluster.world().trace().count(Coverage.MEMORY_COPY_BEGUN)).isEqualTo(copies);
+    }
+
+    /** They are more than the node has room to keep waiting. */
+    @Test
+    void writesThatQueueForASlowDiskAreHeldBackAndNotRefused() {
+        Twinlog writer = connectWithoutRetries().withTimeout(Duration.ofMinutes(5));
+        cluster.nodes().forEach(node -> node.disks().forEach(disk -> disk.setSlowness(600 * MILLISECOND)));
+        Prepared put = steps(steps ->
+                        steps.put(DISK, with("id", arg(0)).and("data", arg(1))).quiet())
+                .prepare();
+        await(allOf(many(80, round -> {
+            cluster.runFor(25 * MILLISECOND);
+            return allOf(many(
+                    200,
+                    call -> writer.runAsync(
+                            put,
+                            new Arguments().add(numbered(200 * round + call)).add(new byte[2000]))));
+        })));
+        assertThat(await(db.reads().countAsync(Scan.of(DISK)))).isEqualTo(16_000);
     }
 
     private double peakPerSecond() {
