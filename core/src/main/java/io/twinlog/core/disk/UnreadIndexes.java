@@ -1,6 +1,5 @@
 package io.twinlog.core.disk;
 
-import io.twinlog.core.state.DiskKeys;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.Schema;
 import org.agrona.collections.IntHashSet;
@@ -43,8 +42,7 @@ final class UnreadIndexes {
     }
 
     boolean areAllIn(Found found) {
-        return skippedThrough.isEmpty()
-                || skippedThrough.get(DiskKeys.tableOf(found.wanted().from())) <= found.oldest();
+        return skippedThrough.isEmpty() || skippedThrough.get(found.wanted().tableId()) <= found.oldest();
     }
 
     /** There are no recent writes any more. */

@@ -1,5 +1,7 @@
 package io.twinlog.core.disk;
 
+import io.twinlog.core.port.Store;
+import io.twinlog.core.state.DiskKeys;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import java.util.Arrays;
@@ -8,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Something that must come from the table store: one row if {@code to} is null, otherwise the start of a range. The
- * keys are the store's, and a range descends as in {@link io.twinlog.core.port.Store#scan}.
+ * keys are the store's, and a range descends as in {@link Store#scan}.
  */
 public record Wanted(byte[] from, byte @Nullable [] to, int rows) {
     static final Comparator<Wanted> BY_KEYS = Comparator.comparing(Wanted::from, Arrays::compareUnsigned)
@@ -22,6 +24,11 @@ public record Wanted(byte[] from, byte @Nullable [] to, int rows) {
     /** About what it takes of the heap, in a queue or with its answer. */
     public long bytes() {
         return (long) OVERHEAD + from.length + (to == null ? 0 : to.length);
+    }
+
+    /** The higher bound of a range may be the start of the next table. */
+    int tableId() {
+        return DiskKeys.tableOf(to != null && Store.descends(from, to) ? to : from);
     }
 
     public void write(ByteSink out) {

@@ -130,6 +130,19 @@ class SchemaTest extends EngineScenario {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewIndexIsWholeOnANodeWhoseDiskLags(boolean descending) {
+        load(100, (steps, number) -> steps.put(DISK, row(numbered(number), number)));
+        follower().tableDisk().hang(SECOND / 4, false);
+        await(db.tables().createIndexAsync(DISK, BY_COUNT));
+
+        Scan scan = Scan.of(DISK).index("by_count").limit(100);
+        assertThat(await(on(follower()).reads().scanAsync(descending ? scan.descending() : scan))
+                        .rows())
+                .hasSize(100);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {MEMORY, DISK})
     void aUniqueIndexOverDuplicatesFailsHarmlesslyAndCanBeBuiltAgain(String table) {
         load(1000, (steps, number) -> steps.put(table, row(numbered(number), number % 999)));
