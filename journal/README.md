@@ -81,6 +81,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [Heap budgets that did not add up](heap-budgets.md)
 - [Two stores on RocksDB, and where its defaults mislead](stores.md)
 - [One flush for a disk commit](redo-log.md)
+- [Loading disk tables and building their indexes](bulk-disk-work.md)
 - [Disk reads that were wasted, or stood in the wrong line](disk-reads.md)
 - [Disk tables that do not fit in memory](large-tables.md)
 

@@ -28,6 +28,10 @@ That is exact only if RocksDB has nothing later. So writes that need no sync are
 
 `twinlog recover` changes no file while it chooses, so it lays the records over the database (`RedoneRows`). The count of flushes that exposes an old disk is a row like any other, and did not change.
 
+## The gain
+
+Beside a wave of 20,000 a second, the lock manager's log writer took 0.4 s of CPU in 4 s on f52f015e, and 0.1 to 0.2 s on 01fcc50e, in three runs each. That includes the gain of [beats](beats.md). The table above is this change alone.
+
 ## What lost, on paper
 
 | option | why |

@@ -1,0 +1,47 @@
+# Loading disk tables and building their indexes
+
+## The problem
+
+A load ran at 11 MB a second, an index was built at 29,000 rows a second, and the wave's p99 rose many times meanwhile. The targets were 70 MB and 300,000 rows, with p99 at most doubled.
+
+## What was changed
+
+The costs come from profiles of the lock manager on a crowded machine. The changes were timed only together.
+
+| change | what it removes |
+| --- | --- |
+| Eight pages of an index are on their way at once, each of up to 1,024 rows | A build waited for a whole disk commit for every 256 rows |
+| A new entry of an index that is not unique takes no lock, since its row's lock covers it | A lock and its release for each row |
+| Such entries stay out of the recent writes (`UnreadIndexes`) | About 0.65 µs a row at the gate, on every node |
+| The filter of absent keys grows with the table, and a bulk load's absent keys stay out of a cache that is filling | In a load, the readers' CPU fell from 16 to 4 µs a row. That holds up to about ten million keys |
+| Readers use fetched rows before the cache has them | A fill shut the gate up to 500 times a second. Now it waits up to 250 ms for something else to shut it |
+| A pass publishes 64 KiB, and then lets the workers in | Sixteen bulk commits were published in one stop |
+
+A page begins where an early run of the last one ended. If that runs again and ends elsewhere, the later pages do not count, and are done again.
+
+## The result
+
+Three nodes had three cores each, without TLS, beside a wave of 20,000 a second whose p99 alone was 4 to 5 ms. Rows had 500 random bytes and scattered keys. The versions ran alternately, three times each.
+To save time the old one got 200,000 rows and the new one a million, which favours the old, since it hardly began to merge files. An index's time includes the start of the command.
+
+| | f52f015e | 01fcc50e |
+| --- | --- | --- |
+| Load, MB a second | 29, 35, 36 | 36, 38, 37 |
+| The wave's p99 in the median second, ms | 28, 23, 23 | 31, 25, 26 |
+| Index, rows a second | 50,000, 51,000, 49,000 | 204,000, 200,000, 172,000 |
+| The wave's p99, ms | 6, 7, 18 | 8, 11, 9 |
+
+**Both targets are missed.** The load kept 2.6 of the lock manager's three cores busy. With the wave's share, a row cost about 11 µs on the workers, 6.5 on the loop, 6.7 in merges, 3 in flushes, 4 and 2.3 in the writers of the tables and the log, and 1.8 in reads.
+So on three cores, 70 MB a second needs half the CPU for a row, and a low p99 needs the load to be held below what it can do. A build is one chain of reads, one page after another, and the tables' writer takes 2 µs for each entry.
+
+## The gate
+
+With the wave alone at 10,000 a second, the gate now shuts 50 to 100 times a second, and stays shut for 1 to 2% of the time. During a load on crowded cores it was shut for a quarter of the time, and the loop waited as long again for workers to leave.
+Publishes stay at the gate. Without it the recent writes would need a lock and memory of their own, and the loop, which every answer waits for, would be as busy as before.
+
+## What failed, and what is left
+
+- Never caching a bulk load's absent keys made the next reads of those rows go to the disk. `ExpiryTest.diskRowsGoAsFastAsTheyComeThoughEachCommitIsSlow` showed it.
+- The lowest priority for RocksDB's merges was switched on and off six times in one load. The machine's noise hid any difference.
+- Untried: a commit passes through the tables' memtable twice, first in the outbox, which halves the size of level 0's files. And the writer waits for each flush of the tables.
+- A unique index still checks each entry with a scan, in pages of 256 rows.
