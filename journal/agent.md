@@ -1,0 +1,81 @@
+# The agent, and imported users
+
+## The problem
+
+Only a Java program could give a client ID one owner, and a fleet could move to Twinlog only by giving every device a new key.
+
+## Where the rules run
+
+| option | verdict |
+| --- | --- |
+| A client and a registry in each language | Not built. Failovers, exactly-once calls and putting rows back would be written again each time |
+| Calls on the nodes' HTTP | Not built. Hashes and every connection's state would be on the store's own cores |
+| A process beside each broker | Chosen. The Python example is about 150 lines, broker included |
+
+A socket's connections are released when it closes, since a dead broker says nothing else. An adapter that only reconnects then resumes what the agent is still releasing,
+and that release would delete the new row. So `OpenConnections` lets one holder at a time use a connection's ID.
+
+Netty's NIO closes a Unix socket as soon as its input ends, whatever `ALLOW_HALF_CLOSURE` says. A test got 498 of 20,000 answers, so the agent uses epoll.
+
+## Tickets
+
+The agent keeps nothing through a restart. The adapter holds each connection's state, with an HMAC.
+
+| the key is in | verdict |
+| --- | --- |
+| A file beside the socket | Such folders are often emptied at a restart, which is just when it is needed |
+| The credential | A cluster on loopback has none, and a rotation would drop every device |
+| A disk table | Chosen. It is mixed with the cluster's ID, because a restored cluster has the same rows, and versions that cannot be compared with the old ones |
+
+A ticket has the fingerprint of the hash that accepted the password, and not the password. So a resumption costs no slow hash. The price is that a resumed connection is closed when its
+hash is replaced, even by another of the same password. `users password` therefore keeps a hash that already fits.
+
+## Imports
+
+The test files of Mosquitto, RabbitMQ and Artemis come from the real programs. Argon2's form is from Mosquitto's source, with a hash from the reference library. EMQX was not run: its forms are from its source, and one user is from its manual.
+
+- EMQX's files do not say on which side the salt goes. Storing both hashes needs no option, and lets no other password in. PBKDF2 cannot be told from a plain digest, so it does need one.
+- Artemis derives 64 bytes with SHA-1, which is four blocks. The first proves the password as well, for a quarter of the work.
+- RabbitMQ confines `guest` to loopback. Imported as it is, it would have been an administrator for anybody.
+- Artemis's jars include neither bcrypt nor Argon2. The plugin's jar carries the classes that it needs of Bouncy Castle, under another name, and grew from 120 to 750 KB.
+
+100,000 users are imported in 9 to 12 s.
+
+## RabbitMQ
+
+Its requests were recorded from 3.10.8. It asks about routing keys, in which both `/` and `.` of an MQTT topic have become dots, so the client `b1.x` would have had the topics of `b1`.
+Its `#` also matches topics that begin with `$`. `RoutingKeys` allows for both. A queue of a user's own could dead-letter to any topic, so users with rules get only their MQTT queues.
+
+## Faults
+
+5,000 devices stayed on two Aedes brokers, while 200 more moved at random among those and an Artemis, 14,759 times. Meanwhile came a failover, a reset, a killed agent, one paused for 6 s,
+and a minute without the cluster during which an agent restarted. None of the 5,000 was dropped. At the end no ID was live twice, and no latest connection had been closed. That was one run.
+
+In 20 moves between Artemis and Aedes, the loser closed at most 10 ms after the winner's CONNACK, and usually 1 ms.
+
+## Speed
+
+**The aim of 50,000 admissions a second on two cores is missed.** It allows 40 µs for each. `scripts/bench-agent` has 100,000 users with salted SHA-256. With one ID for each, nearly every admission also costs an event and a release.
+
+No quiet machine was at hand. This one had a load of 30 to 55 on 32 cores, and the same build varied by a factor of two. So only the first two rows, which ran at the same moment beside one node, can be compared. No answer was wrong in any run.
+
+| once warm, on two cores | new IDs, a second | µs each | takeovers, a second | µs each |
+| --- | --- | --- | --- | --- |
+| ZGC, with a tenuring threshold of 1. Chosen | 28,800 | 60 | 21,400; 24,800 | 89; 74 |
+| G1, with 32 MB for the young and huge pages | 14,700 | 112 | 10,800; 11,300 | 165; 151 |
+| The same G1, two minutes later | 18,900 | 90 | 13,300; 14,900 | 135; 118 |
+| G1 without huge pages, beside that one | 19,500 | 88 | 17,900; 19,100 | 98; 89 |
+| The same G1, at a load of 86 | 9,900; 10,500 | 120; 113 | 9,200 | 146 |
+| The first build (be516ddb), with plain ZGC | | | 15,900; 15,200; 21,700 | 103; 116; 80 |
+| The first build, with the parallel collector | | | 11,100; 10,300 | 126; 137 |
+
+G1 was chosen first, from runs that followed each other, because ZGC's worker was seen to fill a core. Running both at once reversed that.
+
+At 1,000 a second the median admission took 1.5 ms in all, with G1 and one node, and 7.1 ms at the load of 86. A cold agent admits 3,000 to 10,000 a second, and needs 20 to 40 s of load to compile.
+Flooded in that time, it told up to 5% of the devices to try again, since their takeovers had waited for over a second.
+
+c75b6e0d took out what a profile showed, in one step, so only the shares are known: the scheduler's heap and a timer for each login (6%), lists of connections that were copied at each takeover (9%),
+and a count of passwords that only Artemis needs (3%). It also cut the objects of a connection, which took 2.3 KB before.
+
+What is left is spread thinly. The collector takes about 40%, and much of the rest is cache misses in five maps on three threads. The next design would keep one record for each connection,
+on one thread, and check a cached hash within the admission's own transaction, which saves the separate read of the user.
