@@ -33,6 +33,6 @@ mv() { PATH=$real_path command mv "$@"; }
 [ ! -f exports ] || source ./exports
 real_path=${real_path:-$PATH}
 export real_path
-trap 'export -p >"$WORK/exports"' EXIT
+trap 'wait; export -p >"$WORK/exports"' EXIT
 PATH=$WORK/no-programs
 
