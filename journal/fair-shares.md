@@ -29,6 +29,7 @@ So `Credit` grants what a client's turns have lately taken in a fifth of its tim
 
 - Calls that wait for the disk have left the queue, so they used no credit. `DiskBacklog` stops taking a session's calls while many do, unless the disk has stopped.
   It was written for a failure whose cause turned out to be another: the client had stopped noting when it sent a call.
+  A test of its own then showed that it took one slow flush for a stopped disk. With a second of patience, 16,000 writes to a slow disk meet no refusal.
 - After a failover under 5,000 clients, one slow round cut a client's credit to four calls, while a round trip took 0.8 s. It now falls below 64 only when waits come near a deadline.
 
 ## The queue in the client
@@ -57,3 +58,15 @@ Holding the log to the slowest follower [gave a p99 of 12 s](one-controller.md#t
 ## On real processes
 
 With the turns and the credit, but before the rest and the turns for disk reads, the tenants' p99 on crowded cores was 119 to 315 ms in memory and 209 to 493 on disk. No call failed, and the lead stayed.
+The flood of disk writes got 45 calls a second through, where it had got 400.
+
+The rest of these are single runs on cores that other work shared.
+
+| Case | Before | After |
+| --- | --- | --- |
+| p99 in the second second after 20 s at about five times the capacity | 10 s | 6 ms |
+| `patient-storm`: the share of the peak, and the slowest call afterwards | | 0.88, 15 ms |
+| 5,000 plain clients and three nodes on four cores: seconds until all are served after a kill | 8.2, 1.3, 8.6 | 4.4, 3.9, with kept attaches in their first form |
+| 5,000 TLS clients on eight cores: a busy client's gap | | 16.5 and 6.1 s in that form, and 115 leases ended in the first run |
+
+A later run of that last case shared its cores with seven busy threads. The lead kept moving while the clients connected, and 1,000 leases ended before any kill.

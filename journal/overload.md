@@ -41,6 +41,8 @@ With a long timeout the same calls took 3.1 to 4.1 s on the new nodes, and the f
 
 ## The window
 
+For single calls, [credit](fair-shares.md#credit) has since replaced it.
+
 Each answer says how many of the client's calls ran while this one was in flight, and so how many would run in a quarter of the timeout. That is the window. With the default timeout of 10 s it hardly ever closes.
 
 Halving it at each refusal had been ruled out [before](client.md#under-overload), since a window full of stalled disk commits would hold up memory transactions. Two rules answer that. A call that a later one has

@@ -21,7 +21,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A client's backlog outlasted the overload](w6-a-backlog-outlasts-the-overload.md) | Fixed |
 | [Many transactions of 300 reads collapsed](n18-transactions-of-300-reads-collapse.md) | Fixed |
 | [One locked row held up the expiry of its table, or the sweep of its lease](t3-one-locked-row-stops-expiry.md) | Fixed |
-| [Disk rows expired more slowly than they were written](t4-disk-rows-expire-too-slowly.md) | Fixed |
+| [Disk rows expired more slowly than they were written](t4-disk-rows-expire-too-slowly.md) | Partly fixed |
 | [A keyed request's kept error quoted dropped values](x1-a-kept-error-quotes-dropped-values.md) | Fixed |
 | [`revoke` reported success while a cut-off node honoured the token](x2-revoke-succeeds-past-a-cut-off-node.md) | Fixed |
 | [A peer of 0.5.0 with an unusual key was refused by a node with a usual one](an-old-peer-with-an-unusual-key-is-refused.md) | Fixed |

@@ -28,3 +28,4 @@ The script that found the bug allows 3 s. On eight cores of a busy machine the l
 More lanes without the larger listing changed nothing. The last row was at first not kept, since its 32,768 rows for each table wait in the room that callers share, and writers were then refused.
 It is in now, with [fair shares](../fair-shares.md): sweeps take turns at the disk as one credential, and a client whose calls queue for the disk is held back instead of refused.
 Sweeps get one share, so several credentials that all flood a saturated disk with expiring rows could still outrun them. That was not tried.
+In one run of the script on crowded cores, the last row still went 3.1 s late.
