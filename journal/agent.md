@@ -33,6 +33,7 @@ hash is replaced, even by another of the same password. `users password` therefo
 ## Imports
 
 The test files of Mosquitto, RabbitMQ and Artemis come from the real programs. Argon2's form is from Mosquitto's source, with a hash from the reference library. EMQX was not run: its forms are from its source, and one user is from its manual.
+The layout of its archive is that of a real one in its repository, which has no users. Mnesia itself wrote the test's table.
 
 - EMQX's files do not say on which side the salt goes. Storing both hashes needs no option, and lets no other password in. PBKDF2 cannot be told from a plain digest, so it does need one.
 - Artemis derives 64 bytes with SHA-1, which is four blocks. The first proves the password as well, for a quarter of the work.

@@ -18,6 +18,8 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.command.Progress;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.server.json.Records;
+import io.twinlog.cli.users.EmqxArchive;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
@@ -127,8 +129,11 @@ final class ImportUsersCommand extends UsersCommand.OnUsers {
             throw ErrorCode.BAD_REQUEST.failure("--roles-file is only for artemis, and --hash only for emqx");
         }
         Charset unmarked = encoding != null ? encoding : format == Format.ARTEMIS ? ISO_8859_1 : UTF_8;
-        try (InputStream in = open(file);
+        try (BufferedInputStream in = new BufferedInputStream(open(file));
                 InputStream roles = rolesFile == null ? InputStream.nullInputStream() : open(rolesFile)) {
+            if (format == Format.EMQX && EmqxArchive.isGzip(in)) {
+return EmqxArchive.read(in, new EmqxUsers(hash));
+}
             FileText text = new FileText(in, unmarked);
             UserFile users = new UserFile(text.reader(), text::rowBegins);
             switch (format) {

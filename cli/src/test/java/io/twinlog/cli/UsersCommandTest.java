@@ -103,6 +103,13 @@ class UsersCommandTest {
     }
 
     @Test
+    void theUsersOfAnEmqxArchiveLogIn() {
+        users(0, "import src/test/resources/emqx-export.tar.gz --format emqx", "");
+        users(0, "check josé", "key");
+        assertThat(users(0, "list --role superuser", "")).contains("ada").doesNotContain("josé");
+    }
+
+    @Test
     void aFileFromWindowsIsReadLikeAnyOther() {
         Map.of(
                         "mosquitto", "ada" + OF_MOSQUITTO,

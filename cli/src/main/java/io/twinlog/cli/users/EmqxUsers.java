@@ -26,13 +26,12 @@ public final class EmqxUsers {
 
     private final String algorithm;
 
-    /** @param algorithm empty, {@code plain} or {@code pbkdf2-DIGEST:ROUNDS}. EMQX has it in its settings, not in these files */
+    /** @param algorithm {@code digest}, which is the default, {@code plain} or {@code pbkdf2-DIGEST:ROUNDS}. EMQX has it in its settings, not in these files */
     public EmqxUsers(String algorithm) {
-        if (!algorithm.isEmpty()
-                && !algorithm.equals("plain")
+        if (!List.of("", "digest", "plain").contains(algorithm)
                 && !PBKDF2.matcher(algorithm).matches()) {
             throw ErrorCode.BAD_REQUEST.failure(
-                    "--hash takes plain, or a digest and rounds such as pbkdf2-sha256:4096");
+                    "--hash takes digest, plain, or a digest and rounds such as pbkdf2-sha256:4096");
         }
         this.algorithm = algorithm;
     }
@@ -47,7 +46,7 @@ public final class EmqxUsers {
             readCsv(file);
         } else {
             throw ErrorCode.BAD_REQUEST.failure(
-                    "expected JSON, or CSV whose header has user_id. The .tar.gz of emqx ctl data export cannot be read");
+                    "expected the .tar.gz of an export, JSON, or CSV whose header has user_id");
         }
     }
 
@@ -83,7 +82,15 @@ public final class EmqxUsers {
         return Input.root(object);
     }
 
-    private ImportedUser user(Input user) {
+    /** An archive has EMQX's settings, and a hash of PBKDF2 would pass for a simple digest. */
+    void checkSettings(String hocon) {
+        if (algorithm.isEmpty() && Pattern.compile("name\\s*=\\s*\"?pbkdf2").matcher(hocon).find()) {
+            throw ErrorCode.BAD_REQUEST.failure("the archive's cluster.hocon names pbkdf2. Give its mac_fun and iterations,"
+                    + " as in --hash pbkdf2-sha256:4096, or --hash digest if the built-in database does not use it");
+        }
+    }
+
+    ImportedUser user(Input user) {
         boolean isPlain = user.optional("password_hash") == null && user.optional("password") != null;
         String secret = user.field(isPlain ? "password" : "password_hash").text();
         if (secret.isEmpty()) {
@@ -123,7 +130,7 @@ public final class EmqxUsers {
     private ImportedUser userOfVersion4(Input user) {
         if (!user.field("type").text().equals("username")) {
             throw user.bad("this entry logs in by its client ID, and Twinlog needs a user's name");
-        } else if (!algorithm.isEmpty()) {
+        } else if (!algorithm.isEmpty() && !algorithm.equals("digest")) {
             throw user.bad("--hash does not apply to an export of EMQX 4");
         }
         String salted = Hashes.hexOfBase64(user.field("password").text());
