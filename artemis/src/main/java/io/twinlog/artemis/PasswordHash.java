@@ -1,7 +1,6 @@
 package io.twinlog.artemis;
 
 import static io.twinlog.broker.passwords.PasswordHash.DEFAULT_ROUNDS;
-import static io.twinlog.broker.passwords.PasswordHash.of;
 
 import java.io.IOException;
 
@@ -10,6 +9,7 @@ final class PasswordHash {
     private PasswordHash() {}
 
     public static void main(String[] none) throws IOException {
-        System.out.println(of(System.in.readAllBytes(), DEFAULT_ROUNDS).text());
+        System.out.println(io.twinlog.broker.passwords.PasswordHash.of(System.in.readAllBytes(), DEFAULT_ROUNDS)
+                .text());
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.cli.users.ArtemisUsers;
+import io.twinlog.cli.users.EmqxArchive;
 import io.twinlog.cli.users.EmqxUsers;
 import io.twinlog.cli.users.ImportedUser;
 import io.twinlog.cli.users.MosquittoUsers;
@@ -18,7 +19,6 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.command.Progress;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.server.json.Records;
-import io.twinlog.cli.users.EmqxArchive;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -132,8 +132,8 @@ final class ImportUsersCommand extends UsersCommand.OnUsers {
         try (BufferedInputStream in = new BufferedInputStream(open(file));
                 InputStream roles = rolesFile == null ? InputStream.nullInputStream() : open(rolesFile)) {
             if (format == Format.EMQX && EmqxArchive.isGzip(in)) {
-return EmqxArchive.read(in, new EmqxUsers(hash));
-}
+                return EmqxArchive.read(in, new EmqxUsers(hash));
+            }
             FileText text = new FileText(in, unmarked);
             UserFile users = new UserFile(text.reader(), text::rowBegins);
             switch (format) {

@@ -84,9 +84,11 @@ public final class EmqxUsers {
 
     /** An archive has EMQX's settings, and a hash of PBKDF2 would pass for a simple digest. */
     void checkSettings(String hocon) {
-        if (algorithm.isEmpty() && Pattern.compile("name\\s*=\\s*\"?pbkdf2").matcher(hocon).find()) {
-            throw ErrorCode.BAD_REQUEST.failure("the archive's cluster.hocon names pbkdf2. Give its mac_fun and iterations,"
-                    + " as in --hash pbkdf2-sha256:4096, or --hash digest if the built-in database does not use it");
+        if (algorithm.isEmpty()
+                && Pattern.compile("name\\s*=\\s*\"?pbkdf2").matcher(hocon).find()) {
+            throw ErrorCode.BAD_REQUEST.failure(
+                    "the archive's cluster.hocon names pbkdf2. Give its mac_fun and iterations,"
+                            + " as in --hash pbkdf2-sha256:4096, or --hash digest if the built-in database does not use it");
         }
     }
 

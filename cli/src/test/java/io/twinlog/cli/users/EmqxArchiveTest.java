@@ -19,9 +19,12 @@ import org.junit.jupiter.api.Test;
 class EmqxArchiveTest {
     @Test
     void pbkdf2InTheSettingsNeedsItsOption() throws IOException {
-        byte[] archive = zip(new String(tar(), ISO_8859_1).replace("sha256", "pbkdf2").getBytes(ISO_8859_1));
+        byte[] archive =
+                zip(new String(tar(), ISO_8859_1).replace("sha256", "pbkdf2").getBytes(ISO_8859_1));
         assertThatThrownBy(() -> read(archive, "")).hasMessageContaining("--hash");
-        assertThat(read(archive, "digest").users()).extracting(ImportedUser::name).containsExactly("ada", "josé");
+        assertThat(read(archive, "digest").users())
+                .extracting(ImportedUser::name)
+                .containsExactly("ada", "josé");
     }
 
     @Test
