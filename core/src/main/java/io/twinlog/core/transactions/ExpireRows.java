@@ -38,6 +38,7 @@ public final class ExpireRows {
     private int passed;
     private long keyBytes;
     private boolean more;
+    private boolean passedMany;
 
     public ExpireRows(Table table, long dueMillis) {
         this.found = table;
@@ -65,7 +66,7 @@ public final class ExpireRows {
 
     /** Whether so many were locked that the next search should begin at the {@link #end} of this one. */
     public boolean hasPassedMany() {
-        return passed >= MOST_PASSED;
+        return passedMany;
     }
 
     /** Where the next listing goes on. */
@@ -83,6 +84,7 @@ public final class ExpireRows {
                 while (more && 2 * keys.size() < mostRows && !isSpent()) {
                     findDue(workspace, table, end(), mostRows);
                 }
+                passedMany = isSpent() && passed > keys.size();
                 delete(workspace, table, keys, false);
             }
         };
@@ -116,7 +118,7 @@ public final class ExpireRows {
 
     /** Returns null if the table has been dropped. */
     private @Nullable Table begin(Workspace workspace) {
-        more = false;
+        more = passedMany = false;
         passed = 0;
         keyBytes = 0;
         listed.clear();

@@ -300,7 +300,7 @@ final class Intake {
     /** Returns true if the call is ready to run here. Otherwise it has been dealt with, or the session is stalled. */
     private boolean admit(Call call, boolean first, long nowNanos) {
         if (call.bookedNanos == Call.NOT_BOOKED) {
-            // One that may have run has been counted before, and must learn its outcome.
+            // One that may have run must learn its outcome. It is booked if it has not.
             call.bookedNanos = call.mayHaveRun ? Long.MIN_VALUE : caps.book(nowNanos, call.deadlineNanos);
         }
         if (call.bookedNanos >= call.deadlineNanos) {
@@ -443,6 +443,7 @@ final class Intake {
 
     void onLookedUp(Call call, boolean neverRan) {
         call.mayHaveRun = false;
+        call.bookedNanos = Call.NOT_BOOKED;
         if (neverRan && !session.isClosed()) {
             awaited.addLast(call);
             share.join();
