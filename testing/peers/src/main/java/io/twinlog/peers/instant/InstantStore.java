@@ -141,6 +141,10 @@ public final class InstantStore {
 
     /** Hides the node's address, so that no client goes to it directly. */
     private Reply observe(Reply reply) {
+        if (reply instanceof Reply.Credit) {
+            // The node never sees the calls that are answered here, so it would grant nothing for them.
+            return new Reply.Credit(Long.MAX_VALUE);
+        }
         if (reply instanceof Reply.Attached attached) {
             epoch = attached.session().epoch();
         }
