@@ -1,0 +1,71 @@
+# Flattening the path of a call
+
+**Result.** The workers leave 34 B of garbage for a wave transaction instead of 190. **The rate of a real cluster did not change**, and the aims of 2.1 µs a call and of 50 B for the whole lock manager are both missed.
+
+Nine nodes of three cores ran the wave flat out with TLS, for 20 s, before and after in turn. *Before* is 71c415a5, and *after* is that with only the changes below. No answer was wrong.
+
+| | before | after |
+| --- | --- | --- |
+| Thousands a second | 364, 398, 417 | 405, 395, 391 |
+| µs on the lock manager | 6.96, 6.43, 5.90 | 5.81, 6.00, 6.09 |
+| µs on the median follower | 2.51, 2.40, 2.20 | 2.20, 2.26, 2.35 |
+| The longest gap, ms | 77, 13, 73 | 92, 15, 18 |
+
+The median costs fell by 6 to 7%, but the ranges overlap. The lock manager used 2.4 to 2.5 of its three cores. The long gaps were not traced.
+
+Garbage was sampled with async-profiler on three nodes with TLS, in one run each. There *after* is cc05ae4f, which has other changes too.
+
+| bytes for a transaction | before | after |
+| --- | --- | --- |
+| The lock manager's workers | 190 | 34, half of it from deletes by prefix |
+| The whole lock manager | 478 | 295, of which 180 are the entry's own array |
+| A follower | 322 | 258, of which 186 are that array |
+
+## Where the time goes
+
+Calls took about half of the lock manager's time. A quarter of that was loading rows ahead, a quarter reading and writing them, and the rest lay in some sixty methods.
+
+Loading ahead waits for memory once for each stage: the directory, the bucket, the start of the row and its rest. It does so for memory rows, for cached disk rows, and again for keys that depend on a row.
+A miss took 240 to 330 ns, and only 16 calls shared each wait. More [had not paid](wave-limits.md#what-each-change-gained), since each call had a frame of some fifteen objects.
+
+## What each change gains by itself
+
+A throwaway program drove one real worker and one follower with the wave's frames, on two million devices and with no sockets. Its variants ran at once on one core of a crowded machine, so that they shared the noise.
+Copies of one build differed by up to 4%, so smaller figures mean nothing. Each is one comparison with the build before.
+
+| change | worker's time | follower's | kept |
+| --- | --- | --- | --- |
+| Directories are read in a loop of their own, and the rest of a row loads with the next stage (79d59240) | -2 to -3% | -4 to -10% | yes |
+| The calls of a batch share their memory (`Frames`), and all 64 may load together (2845a270) | -3% | | yes |
+| Short cuts for one-byte numbers, short values and keys (cf857c16) | +1% | +1% | Only the check of arguments, which saves 24 B (cc05ae4f) |
+| A plan counts once against the limit on loaded plans (e89c1298) | -13% | | yes |
+| One cursor for an entry's images, fewer look-ups of tables, and overflow lines loaded ahead (b6a5c19c) | -4% | -6%, and 72 B | yes |
+| Branches and conditions run without calls through interfaces; the last lease is remembered (634b193a) | -1% | | yes: those calls were 0.4% of a real lock manager |
+| Frames lie in reused buffers (`FrameBuffers`, bd55cd56) | -1%, and 131 B | | yes |
+
+These were tried and have no commit:
+
+| trial | result |
+| --- | --- |
+| The JVM's default limits on inlining | -2% |
+| AVX2 instead of AVX-512 | +7% |
+| Groups of 16 calls instead of 8 | +4%, with one worker |
+| Hash segments of twice the size, for a smaller directory | No change on the worker, and +7% on the follower |
+| Not copying a row whose step only asks whether it exists | At most -2%, measured by making those rows tiny |
+| A real prefetch instruction, in a C model | It saved between nothing and 400 ns for 12 lines, mostly under 150. Java would need machine code for each processor to issue one |
+
+Rights were already checked once for each prepared program. Deadlines, budgets, replies and outcome records are still handled call by call: all that the intake, the commit and the answers do is about a sixth of a call.
+
+## Wrong guesses
+
+- **That the throwaway program predicts a node.** It showed a quarter less in all. Its largest step is probably its own artefact: a plan is weighed by what compiling it allocated, which in a fresh JVM includes loading classes.
+  Such plans let few calls load together. A real node has compiled other programs by then.
+- **That escape analysis stays put.** Splitting `readVarLong` in two cost nothing in that program, and 69 B a call on a real node.
+- **That fewer instructions would show.** As [before](wave-limits.md#a-row-write-is-not-short-of-instructions), only waiting less for memory did.
+
+## Why calls do not run on every node
+
+Each node could run its own clients' calls, and send the lock manager only what they read and the finished rows. The lock manager would still have to check those reads and write the rows, and the writes hold most of the cache misses.
+
+A model on the real tables compared that work with the wave compiled by hand. In four rounds on a crowded machine it took 0.94 to 1.57 µs against 1.20 to 2.26, or 22 to 30% less; an earlier run gave 10 to 25%.
+That leaves out sockets, which cost the lock manager at least as much, since rows are larger than arguments. Every call would also make one more hop, which costs most at light load, and calls on a busy key would conflict and run again. It was not built.
