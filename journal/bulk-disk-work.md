@@ -13,7 +13,7 @@ The costs come from profiles of the lock manager on a crowded machine. The chang
 | Eight pages of an index are on their way at once, each of up to 1,024 rows | A build waited for a whole disk commit for every 256 rows |
 | A new entry of an index that is not unique takes no lock, since its row's lock covers it | A lock and its release for each row |
 | Such entries stay out of the recent writes (`UnreadIndexes`) | About 0.65 µs a row at the gate, on every node |
-| The filter of absent keys grows with the table, and a bulk load's absent keys stay out of a cache that is filling | In a load, the readers' CPU fell from 16 to 4 µs a row. That holds up to about ten million keys |
+| The filter of absent keys grows with the table, and a bulk load's absent keys stay out of a cache that is filling | In a load, the readers' CPU fell from 8 to 2 µs a row. That holds up to about ten million keys |
 | Readers use fetched rows before the cache has them | A fill shut the gate up to 500 times a second. Now it waits up to 250 ms for something else to shut it |
 | A pass publishes 64 KiB, and then lets the workers in | Sixteen bulk commits were published in one stop |
 

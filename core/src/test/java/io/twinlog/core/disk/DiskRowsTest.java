@@ -43,6 +43,18 @@ class DiskRowsTest {
     private final Gate gate = new Gate(new TestThreads(0), new TestThreads(0));
     private long settled;
 
+    private final DiskReader disk = new DiskReader() {
+        @Override
+        public void fetch(List<Wanted> wanted, Asker asker, Consumer<List<Found>> done) {
+            done.accept(List.of(DiskRowsTest.this.fetch(wanted.getFirst())));
+        }
+
+        @Override
+        public long waitNanos() {
+            return 0;
+        }
+    };
+
     @Test
     void readsShowWhatIsPublishedHoweverFarTheStoreLags() {
         Random random = new Random(7);
@@ -124,6 +136,33 @@ class DiskRowsTest {
     }
 
     @Test
+    void aFetchedRowIsReadByOthersWithTheGateOpen() {
+        try (DiskRows rows = new DiskRows(gate, 1, 1 << 20, 3_000)) {
+            accept(rows, TABLE.id(), 1);
+            rows.poll(0, 0);
+            rows.poll(SECOND / 10, 0);
+            assertThat(read(rows.newReader(), 1, false, new Fetched(), new ArrayList<>()))
+                    .isOne();
+            assertThat(gate.timesShut()).isZero();
+        }
+    }
+
+    @Test
+    void aFilterOfAbsentKeysGrowsWithItsTable() {
+        try (DiskRows rows = new DiskRows(gate, 1, 16 << 20, 3_000)) {
+            DiskRows.Reader reader = rows.newReader();
+            IntStream.range(0, 100).forEach(key -> accept(rows, TABLE.id(), key));
+            IntStream.range(0, 2).forEach(_ -> rows.fillFilters(0, disk));
+            IntStream.rangeClosed(1, 50_000).forEach(key -> publish(rows, key, key, 1));
+
+            int answered = IntStream.range(1, 100_000)
+                    .map(key -> read(reader, key, false, new Fetched(), new ArrayList<>()))
+                    .sum();
+            assertThat(answered).isGreaterThan(49_000);
+        }
+    }
+
+    @Test
     void rowsLeaveTheCacheOnlyAtTheGate() {
         try (DiskRows rows = new DiskRows(gate, 1, 1 << 20, 3_000)) {
             cacheLargeRows(rows, 100);
@@ -163,17 +202,6 @@ class DiskRowsTest {
                 List<Wanted> missed = new ArrayList<>();
                 reader.get(TABLE.id(), new RowKey(key(-1)), null, missed, new ByteSink());
                 return !missed.isEmpty();
-            };
-            DiskReader disk = new DiskReader() {
-                @Override
-                public void fetch(List<Wanted> wanted, Asker asker, Consumer<List<Found>> done) {
-                    done.accept(List.of(DiskRowsTest.this.fetch(wanted.getFirst())));
-                }
-
-                @Override
-                public long waitNanos() {
-                    return 0;
-                }
             };
             IntStream.range(0, 100).forEach(key -> accept(rows, TABLE.id(), key));
             rows.fillFilters(0, disk);

@@ -156,7 +156,8 @@ final class RedoLog implements AutoCloseable {
         } catch (IOException e) {
             throw new SuspectFilesException(e);
         }
-        ByteBuffer all = ByteBuffer.wrap(bytes.length == FILE_BYTES ? bytes : Arrays.copyOf(bytes, FILE_BYTES));
+        bytes = bytes.length == FILE_BYTES ? bytes : Arrays.copyOf(bytes, FILE_BYTES);
+        ByteBuffer all = ByteBuffer.wrap(bytes);
         long base = Math.max(mark.sequence(), isSound(all, 0) ? all.getLong(0) : 0);
         long end = base;
         WriteBatch writes = new WriteBatch();
@@ -166,7 +167,7 @@ final class RedoLog implements AutoCloseable {
             ByteSink record = new ByteSink();
             int at = start;
             for (; begun && record.size() < length && isSound(all, at) && hasHeaderOf(all, at, start); at += SECTOR) {
-                record.writeRaw(all.array(), at + HEADER, Math.min(CONTENT, length - record.size()));
+                record.writeRaw(bytes, at + HEADER, Math.min(CONTENT, length - record.size()));
             }
             if (!begun || record.size() < length) {
                 return new Tail(base, end, writes, isSound(all, at) && !hasRecordAfter(all, start, base));
@@ -180,7 +181,7 @@ final class RedoLog implements AutoCloseable {
     }
 
     private static boolean isSound(ByteBuffer all, int at) {
-        return all.getInt(at + CHECKSUM_AT) == checksum(all.array(), at, CHECKSUM_AT) + at;
+        return all.getInt(at + CHECKSUM_AT) == checksum(all.array(), all.arrayOffset() + at, CHECKSUM_AT) + at;
     }
 
     private static boolean hasHeaderOf(ByteBuffer all, int at, int start) {

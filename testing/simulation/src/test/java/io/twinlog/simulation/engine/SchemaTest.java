@@ -133,13 +133,14 @@ class SchemaTest extends EngineScenario {
     @ValueSource(booleans = {false, true})
     void aNewIndexIsWholeOnANodeWhoseDiskLags(boolean descending) {
         load(100, (steps, number) -> steps.put(DISK, row(numbered(number), number)));
-        follower().tableDisk().hang(SECOND / 4, false);
+        follower().tableDisk().hang(3 * SECOND, false);
         await(db.tables().createIndexAsync(DISK, BY_COUNT));
 
         Scan scan = Scan.of(DISK).index("by_count").limit(100);
-        assertThat(await(on(follower()).reads().scanAsync(descending ? scan.descending() : scan))
-                        .rows())
-                .hasSize(100);
+        var page = on(follower()).reads().scanAsync(descending ? scan.descending() : scan);
+        cluster.runFor(SECOND / 10);
+        follower().tableDisk().hang(0, false);
+        assertThat(await(page).rows()).hasSize(100);
     }
 
     @ParameterizedTest
