@@ -52,3 +52,12 @@ A profile of a copy of four million devices showed three kinds of waste, all bec
 | A run of hashes belongs to one applier. Each source scanned every row, and kept those of its stripe | From level 5 a copy takes a slice of each part in turn (`SlicedScan`), and a stripe is a set of parts | Not timed alone |
 
 With the first two, the copy took 10.1 s and not 16.7, in one run each on a crowded machine. The second run also met cheaper page faults.
+No copy of ten or fifty million devices has been timed since.
+
+## Losing a zone
+
+`bench measure zone-loss` ran once, with three nodes and three million indexed connections at 30,000 a second, on eight crowded cores. The devices were back after 16.1 s and seen after 17.5 s, with no gap and no wrong answer.
+That says little about ten million on a quiet machine, which is still to be run.
+
+We had expected the sweep of the dead brokers' leases to be the limit, but it was under 2% of the lock manager's profile, since a device that returns replaces its own rows.
+The index was the largest part. Its entries share a long prefix, so a search of an inner node compares whole separators, each a cache miss of its own (`TreeNode.settleChild`, 8%).

@@ -297,10 +297,11 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     @Override
     public boolean wasHandedTheLead() {
-        return participant instanceof SeatedNode node
-                && node.members.diskGroup() instanceof Group group
-                && group.raft.wasHandedTheLead()
-                && !node.steward.hasResetIn(group.raft.term());
+        if (!(participant instanceof SeatedNode node)) {
+            return false;
+        }
+        Group group = node.members.diskGroup();
+        return group != null && group.raft.wasHandedTheLead() && !node.steward.hasResetIn(group.raft.term());
     }
 
     @Override
