@@ -21,6 +21,10 @@ Garbage was sampled with async-profiler on three nodes with TLS, in one run each
 | The whole lock manager | 478 | 295, of which 180 are the entry's own array |
 | A follower | 322 | 258, of which 186 are that array |
 
+`bench shapes` ran on one node with 100,000 items, both builds at once on eight shared cores. The ratios of the medians of three rounds were 1.06 for `plain`, 0.97 for `varied-rows` and 0.98 for `children`.
+In two rounds of 2 s, `index`, `ordered` and `one-key` gave 0.94 to 1.30, `varied-rows` 0.72 and 1.10, and `children` 0.91 and 0.89.
+**The shape of seed 5517 may be slower**: 0.90 in the long rounds, with 5% more CPU, and 0.58 and 0.86 in the short ones. It was not timed on a quiet machine.
+
 ## Where the time goes
 
 Calls took about half of the lock manager's time. A quarter of that was loading rows ahead, a quarter reading and writing them, and the rest lay in some sixty methods.
