@@ -67,7 +67,7 @@ final class ServerOptions {
             names = "--workers",
             paramLabel = "N",
             description =
-                    "The most threads that run calls; with 0 the loop does. Default: three for every eight cores, up to 12.")
+                    "The most threads that run calls beside the loop. Default: three for every eight cores, from 3 to 12, and fewer than the cores.")
     private int workers = WorkerThreads.countForThisMachine();
 
     @Option(

@@ -65,7 +65,7 @@ final class Pacer {
             } else if (nowNanos >= endsAt && calls >= LEAST_SAMPLE_CALLS) {
                 beginPacing(nowNanos);
             }
-        } else if (hasRateFallen(nowNanos)) {
+        } else if (hasRateFallen()) {
             backoffNanos = Math.clamp(2 * backoffNanos, LEAST_SAMPLE_NANOS, LONGEST_BACKOFF_NANOS);
             beginSample(nowNanos + backoffNanos - LEAST_SAMPLE_NANOS);
         } else if (nowNanos >= endsAt || calls >= SAMPLE_LIFETIME * sampledCalls) {
@@ -76,7 +76,7 @@ final class Pacer {
     }
 
     /** The calls of the last two beats may still be on their way. */
-    private boolean hasRateFallen(long nowNanos) {
+    private boolean hasRateFallen() {
         return calls + noise() < KEPT_RATE * sampledCallsPerNano * (pacedNanos - 2 * longestPauseNanos);
     }
 

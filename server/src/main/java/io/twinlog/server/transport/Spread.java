@@ -16,7 +16,10 @@ final class Spread {
 
     private static final double SATURATED = 0.97;
     private static final double CROWDED = 0.85;
-    private static final double COMFORTABLE = 0.7;
+    private static final double COMFORTABLE = 0.6;
+
+    /** A thread that runs everything wakes no other, so the same calls keep it less busy. */
+    private static final double COMFORTABLE_ALONE = 0.75;
 
     /** A collection and the calls that it held up make two or three. */
     private static final int CROWDED_REPORTS = 4;
@@ -96,7 +99,8 @@ final class Spread {
     private void endSample(long nowNanos) {
         calmWorkNanos += loopNanos + Arrays.stream(workerNanos).sum();
         if (nowNanos - calmSinceNanos >= calmNanos) {
-            int enough = (int) Math.ceil((1 + calmWorkNanos) / (COMFORTABLE * (nowNanos - calmSinceNanos)));
+            double cores = (double) calmWorkNanos / (nowNanos - calmSinceNanos);
+            int enough = cores <= COMFORTABLE_ALONE ? 1 : (int) Math.ceil(cores / COMFORTABLE);
             if (enough < threads) {
                 use(enough);
                 gatheredNanos = nowNanos;
