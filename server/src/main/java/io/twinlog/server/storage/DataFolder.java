@@ -24,6 +24,7 @@ public final class DataFolder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
     private static final String FORMAT_PREFIX = "twinlog-format-";
     private static final String FORMAT_FILE = FORMAT_PREFIX + 1;
+    private static final String REDO_LOG_FILE = FORMAT_FILE + "-redo";
     private static final String SEAT_FILE = "seat";
     private static final String RESTORING_FILE = "restoring";
 
@@ -82,7 +83,7 @@ public final class DataFolder implements AutoCloseable {
     private static void checkFormat(Path path) throws IOException {
         List<String> names = contents(path);
         for (String name : names) {
-            if (name.startsWith(FORMAT_PREFIX) && !name.equals(FORMAT_FILE)) {
+            if (name.startsWith(FORMAT_PREFIX) && !name.equals(FORMAT_FILE) && !name.equals(REDO_LOG_FILE)) {
                 throw new IOException("the data folder " + path + " is marked " + name
                         + ", a newer format than this version's " + FORMAT_FILE);
             }
@@ -90,6 +91,15 @@ public final class DataFolder implements AutoCloseable {
         if (!names.isEmpty() && !names.contains(FORMAT_FILE)) {
             throw new IOException(path + " is neither empty nor a Twinlog data folder: it holds " + names.getFirst());
         }
+    }
+
+    /**
+     * Makes release 0.5 refuse the folder. Its {@code recover} reads no feature level, and would drop the commits that are
+     * only in the {@link RedoLog}.
+     */
+    static void markRedoLog(Path path) throws IOException {
+        Files.write(path.resolve(REDO_LOG_FILE), new byte[0]);
+        Folders.sync(path);
     }
 
     public Path path() {

@@ -104,9 +104,11 @@ final class Database implements AutoCloseable {
 
     /** From now on release 0.5 must not open the folder, since it would miss writes after a power cut. */
     void useRedoLog() throws IOException {
-        if (redo == null) {
-            redo = RedoLog.open(home);
-        }
+        redo = RedoLog.open(home);
+    }
+
+    boolean usesRedoLog() {
+        return redo != null;
     }
 
     /** Changes no file. Throws a {@link DamageException} unless all that was synced is there. */

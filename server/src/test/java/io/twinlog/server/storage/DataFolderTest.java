@@ -3,6 +3,7 @@ package io.twinlog.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.core.port.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +57,27 @@ class DataFolderTest {
         for (Path folder : folders) {
             assertThat(Files.getPosixFilePermissions(folder)).isEqualTo(PosixFilePermissions.fromString("rwx------"));
         }
+    }
+
+    /** Up to release 0.5, every command refuses a folder with any mark but that of format 1. */
+    @Test
+    void oneWithARedoLogHasAMarkThatOlderReleasesRefuse() throws IOException {
+        start("n1", "n1=a:1");
+        try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            log.awaitDone(done -> log.store.write(new WriteBatch(), true, done));
+            assertThat(formatMarks()).containsExactly("twinlog-format-1");
+
+            log.store.useRedoLog();
+            log.awaitDone(done -> log.store.write(new WriteBatch(), true, done));
+            assertThat(formatMarks()).containsExactlyInAnyOrder("twinlog-format-1", "twinlog-format-1-redo");
+        }
+        start("n1", "n1=a:1");
+    }
+
+    private List<String> formatMarks() throws IOException {
+        return DataFolder.contents(data).stream()
+                .filter(name -> name.startsWith("twinlog-format-"))
+                .toList();
     }
 
     @Test
