@@ -17,7 +17,7 @@ A small C program took turns among four ways, 300 writes each, 4 ms apart. These
 ## The design
 
 A write of up to 128 KiB is flushed in `REDO`, a file of 4 MiB. It then goes to RocksDB unsynced. A larger write, or one that finds the file full, takes the old way, and the file starts again.
-So the old way is the checkpoint, the way for bulk loads, and the only way below feature level 5, where 0.5.0 may open the folder again.
+So the old way is the checkpoint, the way for bulk loads, and the only way below feature level 5, where 0.5.0 may open the folder again. From level 5, a [mark in the folder](bugs/old-recover-drops-the-redo-log.md) keeps 0.5.0 out.
 
 **Torn or damaged.** One flush leaves no second record of how far the log must reach. Instead every sector has a checksum, which covers its place, from the day that the file is made.
 A power cut leaves a sector old or new, as the mark already assumed. So an old sector within the last record is a torn tail. A bad bit, zeros, a misplaced sector and a short or missing file are damage, in the last record too.

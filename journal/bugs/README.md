@@ -387,3 +387,4 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [The wrong alert fired for unconfirmed credentials, and none for a crowded rack](missing-alerts.md) | Fixed |
 | [`import` hid repeated keys, and `backup --to -` made a file](import-and-backup-mislead.md) | Fixed |
 | [A keyed disk write that had committed ended as unknown](a-keyed-disk-write-ends-unknown.md) | Fixed |
+| [`recover` of 0.5.0 dropped the commits in the redo log](old-recover-drops-the-redo-log.md) | Fixed |
