@@ -90,6 +90,7 @@ public final class DirectWorkspace extends WritingWorkspace {
         writeCount = 0;
         writeBytes = 0;
         growthBytes = 0;
+        growthByTable.clear();
     }
 
     @Override

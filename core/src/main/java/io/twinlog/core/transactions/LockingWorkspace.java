@@ -64,6 +64,7 @@ public final class LockingWorkspace extends WritingWorkspace {
     private int earlierWriteCount;
     private long earlierWriteBytes;
     private long earlierGrowthBytes;
+    private Map<Integer, Long> earlierGrowthByTable = Map.of();
 
     public LockingWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows, HeapMeter heap) {
         super(state, access, diskRows, heap);
@@ -114,6 +115,7 @@ public final class LockingWorkspace extends WritingWorkspace {
         earlierWriteCount = writeCount;
         earlierWriteBytes = writeBytes;
         earlierGrowthBytes = growthBytes;
+        earlierGrowthByTable = Map.copyOf(growthByTable);
     }
 
     /** The writes of an interactive transaction's earlier parts stay. */
@@ -127,6 +129,8 @@ public final class LockingWorkspace extends WritingWorkspace {
         writeCount = earlierWriteCount;
         writeBytes = earlierWriteBytes;
         growthBytes = earlierGrowthBytes;
+        growthByTable.clear();
+        growthByTable.putAll(earlierGrowthByTable);
         schemaChange = null;
         forgetNeeds();
         undoOfRun.trimToSize();

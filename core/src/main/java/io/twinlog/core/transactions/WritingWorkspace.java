@@ -11,6 +11,8 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
+import java.util.HashMap;
+import java.util.Map;
 
 /** A workspace on the lock manager, where a run may write and may have to wait. */
 public abstract sealed class WritingWorkspace extends Workspace permits DirectWorkspace, LockingWorkspace {
@@ -30,6 +32,10 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     long growthBytes;
     private boolean putsUsersRows;
     private long tableCapBytes;
+
+    /** By the id of each memory table and index. It is kept only under a cap. */
+    final Map<Integer, Long> growthByTable = new HashMap<>();
+
     final KeyRecords keyRecords;
 
     WritingWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows, HeapMeter heap) {
@@ -83,19 +89,19 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
 
     final void countWrite(TableRef table, int keyLength, int valueLength, int oldLength) {
         putsUsersRows = putsUsersRows();
-        boolean grows = false;
+        long cappedGrowth = 0;
         if (!table.onDisk()) {
             long growth = footprint(keyLength, valueLength) - footprint(keyLength, oldLength);
             boolean isRecord = keyRecords.count(table, growth);
             putsUsersRows |= !isRecord && valueLength != Writes.NONE && table.id() >= Schema.FIRST_TABLE_ID;
             growthBytes += growth;
-            grows = growth > 0 && !isRecord;
+            cappedGrowth = tableCapBytes == 0 || isRecord ? 0 : growth;
         }
         writeBytes += (long) keyLength + valueLength + oldLength;
         Failure.checkLimit(++writeCount, Limits.WRITES, "rows and index entries written by a transaction");
         checkSize(writeBytes, Limits.WRITE_BYTES, "bytes of old and new rows written by a transaction");
-        if (tableCapBytes != 0 && grows) {
-            checkCap(table);
+        if (cappedGrowth != 0) {
+            checkCap(table.id(), cappedGrowth);
         }
     }
 
@@ -104,9 +110,11 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
         tableCapBytes = bytes;
     }
 
-    private void checkCap(TableRef grown) {
-        Table table = schema().withId(grown.id());
-        if (table != null && growthBytes > 0 && tables.table(table.id()).usedBytes() + growthBytes > tableCapBytes) {
+    private void checkCap(int tableId, long growth) {
+        long grown = growthByTable.merge(tableId, growth, Long::sum);
+        Table table = growth > 0 && grown > 0 ? schema().withId(tableId) : null;
+        long unapplied = keepsWritesPrivate() ? grown : 0;
+        if (table != null && tables.table(tableId).usedBytes() + unapplied > tableCapBytes) {
             throw ErrorCode.MEMORY_FULL.failure("table " + table.name() + " is at this credential's cap of "
                     + tableCapBytes + " bytes; deletes still work");
         }

@@ -83,6 +83,9 @@ final class Call {
     /** Whether a stale read has to be current after all. */
     boolean mustBeCurrent;
 
+    /** Whether it was sent again, and the loop has found that it never ran. */
+    boolean wasLookedUp;
+
     /** When the cap on its credential's rate lets it run. */
     long bookedNanos = NOT_BOOKED;
 
@@ -230,6 +233,6 @@ final class Call {
         prepared = null;
         currentIn = null;
         bookedNanos = NOT_BOOKED;
-        mayHaveRun = takesLocks = large = mustBeCurrent = false;
+        mayHaveRun = wasLookedUp = takesLocks = large = mustBeCurrent = false;
     }
 }

@@ -64,6 +64,9 @@ final class Intake {
     /** The calls to take again that others wait behind. They go first. */
     private final ArrayDeque<Call> awaited = new ArrayDeque<>(0);
 
+    /** The calls that were sent again and had never run. They go before those that were sent later. */
+    private final ArrayDeque<Call> resent = new ArrayDeque<>(0);
+
     private @Nullable Binding binding;
     private Version boundRecord = Version.ZERO;
     private long lastSequence;
@@ -184,7 +187,7 @@ final class Intake {
                 }
                 break;
             }
-            Call call = awaited.isEmpty() ? returned.pollFirst() : awaited.pollFirst();
+            Call call = toTakeAgain().pollFirst();
             boolean isNew = call == null;
             if (call == null) {
                 ByteSource in = session.inbox.unread();
@@ -213,6 +216,10 @@ final class Intake {
             share.charge(1);
         }
         return null;
+    }
+
+    private ArrayDeque<Call> toTakeAgain() {
+        return !awaited.isEmpty() ? awaited : !resent.isEmpty() ? resent : returned;
     }
 
     /** Returns false if the turn is over: the message was long, or it has to wait and is left unread. */
@@ -445,7 +452,8 @@ final class Intake {
         call.mayHaveRun = false;
         call.bookedNanos = Call.NOT_BOOKED;
         if (neverRan && !session.isClosed()) {
-            awaited.addLast(call);
+            call.wasLookedUp = true;
+            queueOf(call).addLast(call);
             share.join();
         } else {
             worker.recycle(call);
@@ -473,8 +481,12 @@ final class Intake {
             worker.recycle(call);
         } else {
             call.dropDecoded();
-            (call.holdsAPlace() ? awaited : returned).addFirst(call);
+            queueOf(call).addFirst(call);
         }
+    }
+
+    private ArrayDeque<Call> queueOf(Call call) {
+        return call.holdsAPlace() ? awaited : call.wasLookedUp ? resent : returned;
     }
 
     /** Takes back a call that has waited for something, and may now run. */
@@ -509,7 +521,7 @@ final class Intake {
                 leading.tail().noteBacklog();
             }
         }
-        if (!stalled && (!awaited.isEmpty() || !returned.isEmpty() || session.inbox.unread() != null)) {
+        if (!stalled && (!toTakeAgain().isEmpty() || session.inbox.unread() != null)) {
             share.join();
         }
     }
@@ -521,10 +533,9 @@ final class Intake {
     }
 
     void close() {
-        awaited.forEach(worker::recycle);
-        awaited.clear();
-        returned.forEach(worker::recycle);
-        returned.clear();
+        while (!toTakeAgain().isEmpty()) {
+            worker.recycle(toTakeAgain().removeFirst());
+        }
         programs.close();
         share.close();
         session.waiting.add(-(long) Long.BYTES * unconfirmed.length);

@@ -14,6 +14,11 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.wire.Wire;
 import java.util.List;
 import java.util.function.Consumer;
+import io.twinlog.client.Columns;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Request;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.Test;
 
 /** What one credential can take from the others, with an operator's caps and without. */
@@ -72,6 +77,55 @@ class CapsTest extends EngineScenario {
                         ask(capped, steps -> steps.put("other", id("a").and("data", data)))))
                 .hasOnlyElementsOfType(Reply.Done.class);
         run(steps -> steps.put(MEMORY, id("uncapped").and("data", new byte[100_000])));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rowsThatMoveFromAnotherTableCountAgainstTheCap(boolean alsoWritesDisk) {
+        create(counters(memoryTable("archive")));
+        RawSession capped = session(100, "capped", new Caps(0, 1 << 20));
+        for (String key : many(30, EngineScenario::numbered)) {
+            Columns row = id(key).and("data", new byte[100_000]);
+            assertThat(ask(capped, steps -> steps.put(MEMORY, row))).isInstanceOf(Reply.Done.class);
+            ask(capped, steps -> {
+                steps.delete(alsoWritesDisk ? DISK : MEMORY, id("absent"));
+                steps.delete(MEMORY, id(key)).quiet();
+                steps.put("archive", row);
+            });
+            run(steps -> steps.delete(MEMORY, id(key)));
+        }
+        assertThat(ids(Scan.of("archive"))).hasSizeBetween(8, 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTransactionMayFillEachOfItsTablesToTheCap(boolean alsoWritesDisk) {
+        create(counters(memoryTable("other")));
+        Reply reply = ask(session(100, "capped", new Caps(0, 1 << 20)), steps -> {
+            steps.delete(alsoWritesDisk ? DISK : MEMORY, id("absent"));
+            for (String key : many(8, EngineScenario::numbered)) {
+                List.of(MEMORY, "other").forEach(table -> steps.put(table, id(key).and("data", new byte[100_000])));
+            }
+        });
+        assertThat(reply).isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void callsThatAreSentAgainRunAtTheRateAndInTheirOrder() {
+        Reply.Attached first =
+                session(100, "capped", Caps.NONE).all(Reply.Attached.class).getFirst();
+        reset();
+        RawSession capped = session(100, "capped", new Caps(10, 0));
+        var firstSent = new Request.FirstSent(first.session(), first.diskPosition());
+        Command put = capped.call(LONG_MS, steps(steps -> steps.put(DISK, id("a")))).command();
+        capped.send(many(60, number -> new Request.Call(number + 1, 4000, 0, firstSent, put)));
+        cluster.runFor(2 * SECOND);
+        assertThat(capped.all(Reply.Done.class)).hasSizeBetween(19, 23);
+        cluster.runFor(3 * SECOND);
+        assertThat(capped.all(Reply.Done.class))
+                .extracting(Reply.Done::sequence)
+                .hasSizeBetween(39, 43)
+                .isSorted();
     }
 
     /** Each count takes about 10 ms of the node's one processor. */
