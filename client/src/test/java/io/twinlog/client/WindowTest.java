@@ -114,6 +114,31 @@ class WindowTest extends ScriptedTest {
     }
 
     @Test
+    void callsThatAreStuckDoNotHoldUpOthers() {
+        offer(5 * CAPACITY, 1500);
+        offer(0, 900);
+        Twinlog patient = db.withTimeout(Duration.ofSeconds(10));
+        Stream.generate(() -> write(patient)).limit(5000).forEach(stuck -> {});
+        long before = credit;
+        for (int elapsed = 0; elapsed < 300; elapsed++) {
+            credit += cluster.calls.size();
+            cluster.calls.clear();
+            grant(credit);
+            cluster.pass(1);
+        }
+        assertThat(credit - before).isEqualTo(5000);
+
+        for (int round = 0; round < 3; round++) {
+            CompletableFuture<Result> free = write(db);
+            cluster.pass(1);
+            List.copyOf(cluster.calls).forEach(call -> call.done(1));
+            cluster.calls.clear();
+            cluster.pass(1);
+            assertThat(free).isCompleted();
+        }
+    }
+
+    @Test
     void theLatestCreditCountsEvenIfItIsLower() {
         grant(100);
         grant(7);

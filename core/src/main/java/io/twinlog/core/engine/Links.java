@@ -6,10 +6,11 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class Links {
 
     private final Map<ClientConnection, Link> links = new LinkedHashMap<>();
-    /** The links that have asked to attach here. Each keeps its request until a lock manager on this node takes it. */
-    private final Map<Link, Optional<Request.Attach>> attaching = new LinkedHashMap<>();
+    /** The links that have asked to attach here. */
+    private final Set<Link> attaching = new LinkedHashSet<>();
 
     private boolean unansweredAttach;
 
@@ -47,22 +48,21 @@ final class Links {
         return link;
     }
 
-    /** A request is taken only once, since calls that were sent under it may still be on their way. */
-    void noteAttachTaken(Link link) {
-        attaching.put(link, Optional.empty());
+    void keepAttach(Link link, Request.Attach attach) {
+        attaching.add(link);
+        link.keepAttach(attach);
     }
 
-    void keepAttach(Link link, Request.Attach attach, boolean answered) {
-        attaching.put(link, Optional.of(attach));
-        unansweredAttach |= !answered;
+    void noteUnansweredAttach() {
+        unansweredAttach = true;
     }
 
-    /** Hands over the attaches that were kept. The other clients that have asked are told to ask again. */
+    /** Hands over the attaches that were never granted. The other clients that have asked are told to ask again. */
     void onRegistered(BiConsumer<Link, Request.Attach> attach, Reply.Detached askAgain) {
         unansweredAttach = false;
-        List.copyOf(attaching.keySet())
-                .forEach(link -> Objects.requireNonNull(attaching.put(link, Optional.empty()))
-                        .ifPresentOrElse(kept -> attach.accept(link, kept), () -> link.accept(askAgain)));
+        for (Link link : List.copyOf(attaching)) {
+            link.pendingAttach().ifPresentOrElse(kept -> attach.accept(link, kept), () -> link.accept(askAgain));
+        }
     }
 
     boolean hasUnansweredAttach() {
@@ -71,7 +71,7 @@ final class Links {
 
     void detachAll(Reply.Detached detached) {
         unansweredAttach = false;
-        attaching.keySet().forEach(link -> link.accept(detached));
+        attaching.forEach(link -> link.accept(detached));
     }
 
     void sendAll(Reply reply) {

@@ -63,13 +63,13 @@ final class Roles {
     }
 
     void attach(Link link, Request.Attach attach) {
-        if (current() instanceof Role.Leading leading) {
-            links.noteAttachTaken(link);
+        Role now = current();
+        links.keepAttach(link, attach);
+        if (now instanceof Role.Leading leading) {
             leading.manager().sessions().attach(link, attach);
         } else if (logs.leadership() != 0) {
-            links.keepAttach(link, attach, false);
+            links.noteUnansweredAttach();
         } else {
-            links.keepAttach(link, attach, true);
             link.accept(detached());
         }
     }

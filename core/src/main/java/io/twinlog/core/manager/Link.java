@@ -3,6 +3,8 @@ package io.twinlog.core.manager;
 import io.twinlog.core.callers.ClientConnection;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,9 @@ public final class Link implements Consumer<Reply> {
 
     @Nullable
     Client client;
+
+    /** Its latest attach, until that is granted. It is granted only once, since calls sent under it may still be on their way. */
+    Request.@Nullable Attach pendingAttach;
 
     public Link(ClientConnection connection, int protocolVersion) {
         this.connection = connection;
@@ -26,6 +31,14 @@ public final class Link implements Consumer<Reply> {
     /** The highest that the client speaks. Its welcome may have named a lower one. */
     public int protocolVersion() {
         return protocolVersion;
+    }
+
+    public void keepAttach(Request.Attach attach) {
+        pendingAttach = attach;
+    }
+
+    public Optional<Request.Attach> pendingAttach() {
+        return Optional.ofNullable(pendingAttach);
     }
 
     @Override

@@ -105,6 +105,7 @@ public final class SessionKeeper {
             link.reject(ErrorCode.FORBIDDEN.failure("that client id belongs to another credential"));
             return;
         }
+        link.pendingAttach = null;
         long highest = Math.max(session.highestSequence(), diskCommits.highestSequence(client.id));
         client.binding = new Binding(client.id, session, highest);
         client.diskPositionSent = context.disk().applied();

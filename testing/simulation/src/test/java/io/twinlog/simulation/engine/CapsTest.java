@@ -5,21 +5,21 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.Columns;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.core.port.Access;
 import io.twinlog.core.port.Caps;
+import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
 import io.twinlog.protocol.wire.Wire;
 import java.util.List;
 import java.util.function.Consumer;
-import io.twinlog.client.Columns;
-import io.twinlog.protocol.Command;
-import io.twinlog.protocol.Request;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
 
 /** What one credential can take from the others, with an operator's caps and without. */
 class CapsTest extends EngineScenario {
@@ -117,7 +117,8 @@ class CapsTest extends EngineScenario {
         reset();
         RawSession capped = session(100, "capped", new Caps(10, 0));
         var firstSent = new Request.FirstSent(first.session(), first.diskPosition());
-        Command put = capped.call(LONG_MS, steps(steps -> steps.put(DISK, id("a")))).command();
+        Command put =
+                capped.call(LONG_MS, steps(steps -> steps.put(DISK, id("a")))).command();
         capped.send(many(60, number -> new Request.Call(number + 1, 4000, 0, firstSent, put)));
         cluster.runFor(2 * SECOND);
         assertThat(capped.all(Reply.Done.class)).hasSizeBetween(19, 23);

@@ -11,6 +11,7 @@ import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.port.Access;
 import io.twinlog.protocol.Outcome;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.checks.NoDeadCall;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +101,54 @@ class StormTest extends EngineScenario {
 
         assertThat(Arrays.stream(took).max().orElseThrow()).isGreaterThan(5 * HASTY.toNanos());
         assertThat(commits()).isBetween(50_000L, Math.min(55_000, 50_000 + unknown));
+    }
+
+    @Test
+    void aCrowdReturnsAtOnceToANodeThatOnceLostTheLeadBeforeItHadAnswered() {
+        cluster.nodes().forEach(this::addCrowd);
+        cluster.runFor(40 * SECOND);
+        SimulatedNode killed = manager();
+        killed.kill();
+        SimulatedNode brief = awaitRegistration();
+        cluster.isolate(List.of(brief));
+        cluster.await("it has given up", () -> cluster.findLeader().isEmpty());
+        cluster.heal();
+        for (int round = 0; round < 10 && !awaitRegistration().equals(brief); round++) {
+            killed.start();
+            cluster.awaitReady(cluster.nodes());
+            addCrowd(killed);
+            cluster.runFor(40 * SECOND);
+            killed = manager();
+            killed.kill();
+        }
+        assertThat(awaitRegistration()).isEqualTo(brief);
+        long registered = cluster.world().now();
+        run(steps -> steps.put(MEMORY, id("a")));
+        assertThat(cluster.world().now() - registered).isLessThan(100 * MILLISECOND);
+    }
+
+    private void addCrowd(SimulatedNode node) {
+        many(5000, _ -> new RawSession(cluster, node, Access.OPEN));
+    }
+
+    private SimulatedNode awaitRegistration() {
+        BooleanSupplier registered = () -> cluster.findLeader()
+                .filter(node -> status(node).isLockManager())
+                .isPresent();
+        assertThat(cluster.world().runUntil(registered, 60 * SECOND)).isTrue();
+        return cluster.findLeader().orElseThrow();
+    }
+
+    @Test
+    void callsThatWaitForALockUseUpNoCredit() {
+        OpenTransaction holder = begin(cluster.connect());
+        await(holder.tx().getForUpdateAsync(MEMORY, id("locked")));
+        var stuck = many(1000, _ -> increment(db, "locked", MEMORY));
+        cluster.runFor(100 * MILLISECOND);
+        var free = allOf(many(1000, _ -> increment(db, "free", MEMORY)));
+        cluster.runFor(100 * MILLISECOND);
+        assertThat(free).isCompleted();
+        assertThat(stuck).noneMatch(CompletableFuture::isDone);
     }
 
     @Test
