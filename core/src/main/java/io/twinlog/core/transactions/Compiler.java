@@ -340,7 +340,8 @@ final class Compiler {
         terms = 0;
         Check check = check(where);
         filtered = null;
-        return new RowFilter(number, check, terms, AddedColumns.of(table));
+        return new RowFilter(
+                number, check, terms, AddedColumns.of(table), KeyedRequests.isTable(table.name()) ? table : null);
     }
 
     /** A node of 0.5.0 could neither run such a call after a failover, nor fetch its rows. */

@@ -2,14 +2,22 @@ package io.twinlog.core.transactions;
 
 import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.state.AddedColumns;
+import io.twinlog.protocol.Table;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The compiled filter of a scan or a count. While a row is tested, it is the one that its step has found.
  *
  * @param terms how many conditions and expressions it has
+ * @param redacted the table, if a column that can be named may hold what the caller must not see
  */
-record RowFilter(int step, Check check, int terms, @Nullable AddedColumns added) {
+record RowFilter(
+        int step,
+        Check check,
+        int terms,
+        @Nullable AddedColumns added,
+        @Nullable Table redacted) {
     /** A filter of so many terms costs about as much as reading its row. */
     private static final int TERMS_PER_ROW = 16;
 
@@ -18,9 +26,14 @@ record RowFilter(int step, Check check, int terms, @Nullable AddedColumns added)
         return Math.max(1, simpleRows / Math.ceilDiv(terms, TERMS_PER_ROW));
     }
 
-    boolean passes(Frame frame, byte[] row, int keyLength, int valueLength) {
+    boolean passes(Frame frame, Workspace workspace, byte[] row, int keyLength, int valueLength) {
         int start = frame.memory.size();
-        frame.memory.writeRaw(row, keyLength, valueLength);
+        if (redacted == null) {
+            frame.memory.writeRaw(row, keyLength, valueLength);
+        } else {
+            byte[] value = Arrays.copyOfRange(row, keyLength, keyLength + valueLength);
+            frame.memory.writeRaw(frame.redact(redacted, value, workspace));
+        }
         if (added != null) {
             var _ = added.complete(frame.memory, start);
         }

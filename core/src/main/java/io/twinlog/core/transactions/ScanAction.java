@@ -68,7 +68,7 @@ record ScanAction(
         ByteSink last = new ByteSink();
         boolean complete = visit(frame, workspace, mostRows, mostBytes, (row, keyLength, valueLength) -> {
             if (!tested.take(keyLength + valueLength)
-                    || (test.passes(frame, row, keyLength, valueLength)
+                    || (test.passes(frame, workspace, row, keyLength, valueLength)
                             && !visitor.visit(row, keyLength, valueLength))) {
                 return false;
             }

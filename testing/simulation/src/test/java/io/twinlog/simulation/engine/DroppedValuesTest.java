@@ -1,5 +1,6 @@
 package io.twinlog.simulation.engine;
 
+import static io.twinlog.client.Columns.with;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Arguments;
@@ -114,5 +115,21 @@ class DroppedValuesTest extends EngineScenario {
         assertFails(
                 keyedUpdate(table), ErrorCode.UNKNOWN_OUTCOME, "has committed before, at version " + first.version());
         assertNoRecordHasIt();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void aFilterSeesOnlyWhatAScanShowsOfAKeptAnswer(String table) {
+        putSecret(table);
+        await(keyedUpdate(table));
+        Scan records = Scan.of((table.equals(DISK) ? KeyedRequests.ON_DISK : KeyedRequests.IN_MEMORY).name());
+        byte[] stored = list(records).getFirst().getBytes("results");
+        dropSecret(table);
+        byte[] shown = list(records).getFirst().getBytes("results");
+
+        assertThat(list(records.where(with("results", stored)))).isEmpty();
+        assertThat(await(db.reads().countAsync(records.where(with("results", stored)))))
+                .isZero();
+        assertThat(list(records.where(with("results", shown)))).hasSize(1);
     }
 }
