@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.Logins;
+import io.twinlog.broker.policy.Rights;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -77,6 +78,21 @@ final class ConnectionLogins {
         } catch (TimeoutException outage) {
             // A will may be due long after its connection has closed.
             return Optional.of(Optional.ofNullable(mqtt).flatMap(Login::roles).orElseThrow(() -> outage));
+        }
+    }
+
+    /** It waits for Twinlog only for a will that is due after its login has ended. In an outage the last rights stand. */
+    Rights rightsNow(Login login) {
+        if (!login.hasEnded() || login.roles().isEmpty()) {
+            return login.rights();
+        }
+        Login again = logins.followAgain(login);
+        try {
+            return blocking.await(again).isPresent() ? again.rights() : Rights.NONE;
+        } catch (TimeoutException outage) {
+            return login.rights();
+        } finally {
+            logins.end(again);
         }
     }
 

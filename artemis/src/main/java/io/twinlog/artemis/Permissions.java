@@ -3,7 +3,9 @@ package io.twinlog.artemis;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.policy.Rights;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.api.core.Message;
 import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.core.config.WildcardConfiguration;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
 import org.apache.activemq.artemis.core.security.CheckType;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies {@link Rights} to a broker's addresses, each of which counts as the MQTT topic that Artemis would make of it. */
 record Permissions(ActiveMQServer server) {
+    /** Artemis keeps a topic's retained message in the queue whose name is this and the topic's address. */
+    private static final SimpleString RETAINED = SimpleString.of(MQTTUtil.MQTT_RETAIN_ADDRESS_PREFIX);
+
     /** @param queue the one that the action is on, if any */
     void require(Rights rights, CheckType action, SimpleString address, @Nullable SimpleString queue)
             throws ActiveMQSecurityException {
@@ -31,16 +36,38 @@ record Permissions(ActiveMQServer server) {
             return true;
         }
         return switch (action) {
-            case SEND -> rights.mayPublish(topicOf(address));
+            case SEND -> includes(rights.publish(), address);
             case CONSUME, BROWSE -> {
                 // After a refusal Artemis may ask again under another address.
                 Queue found = queue == null ? null : server.locateQueue(queue);
-                yield rights.subscribe().include(topicOf(found == null ? address : found.getAddress()));
+                yield includes(rights.subscribe(), found == null ? address : found.getAddress());
             }
             case MANAGE, VIEW, EDIT -> true;
             // Publishers and subscribers both make addresses and queues.
-            default -> rights.mayPublish(topicOf(address)) || rights.subscribe().include(topicOf(address));
+            default ->
+                (includes(rights.publish(), address) || includes(rights.subscribe(), address))
+                        && (queue == null || !queue.startsWith(RETAINED) || includes(rights.subscribe(), queue));
         };
+    }
+
+    private boolean includes(Rights.Topics topics, SimpleString address) {
+        return topics.include(topicOf(address))
+                && (!address.startsWith(RETAINED)
+                        || includes(topics, address.subSeq(RETAINED.length(), address.length())));
+    }
+
+    /** Artemis lets a retained message for {@code ADDRESS::QUEUE} replace all of that queue's, whatever address the queue is on. */
+    void requireQueueOnAddress(Rights rights, SimpleString address, SimpleString queue)
+            throws ActiveMQSecurityException {
+        Queue found = server.locateQueue(CompositeAddress.toFullyQualified(address, queue));
+        if (!rights.publish().equals(Rights.Topics.ALL)
+                && (found == null || !found.getAddress().equals(address))) {
+            throw new ActiveMQSecurityException("the topic " + topicOf(address) + " has no queue " + queue);
+        }
+    }
+
+    boolean mayReceive(Rights rights, Message message) {
+        return includes(rights.subscribe(), message.getAddressSimpleString());
     }
 
     boolean allows(Rights rights, ServerConsumer consumer) {
@@ -81,8 +108,14 @@ record Permissions(ActiveMQServer server) {
     }
 
     String topicOf(SimpleString address) {
-        return server.getConfiguration()
-                .getWildcardConfiguration()
-                .convert(CompositeAddress.extractAddressName(address).toString(), MQTTUtil.MQTT_WILDCARD);
+        WildcardConfiguration syntax = server.getConfiguration().getWildcardConfiguration();
+        String name = CompositeAddress.extractAddressName(address).toString();
+        String topic = syntax.convert(name, MQTTUtil.MQTT_WILDCARD);
+        // Artemis doubles a backslash on the way to an address, and may do so again on the way back.
+        String sent = topic.replace("\\\\\\\\", "\\");
+        return !sent.equals(topic)
+                        && MQTTUtil.MQTT_WILDCARD.convert(sent, syntax).equals(name)
+                ? sent
+                : topic;
     }
 }

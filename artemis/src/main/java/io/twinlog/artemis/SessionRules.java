@@ -6,10 +6,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
+import org.apache.activemq.artemis.api.core.ICoreMessage;
+import org.apache.activemq.artemis.api.core.Message;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
 import org.apache.activemq.artemis.core.security.CheckType;
 import org.apache.activemq.artemis.core.security.SecurityAuth;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
@@ -33,7 +37,7 @@ final class SessionRules {
     }
 
     /** @param login null if Twinlog had no part in it */
-    void onOpened(ServerSession session, @Nullable Login login) {
+    void onOpened(ServerSession session, @Nullable Login login, Function<Login, Rights> rightsNow) {
         if (login != null) {
             logins.put(session, login);
             sessions.merge(
@@ -43,7 +47,13 @@ final class SessionRules {
         }
         SessionChecks.add(session, server.getSecurityStore(), (action, address, queue) -> {
             if (login != null) {
-                permissions.require(login.rights(), action, address, queue);
+                Rights rights = rightsNow.apply(login);
+                permissions.require(rights, action, address, queue);
+                if (action == CheckType.SEND
+                        && queue != null
+                        && session.getRemotingConnection() instanceof MQTTConnection) {
+                    permissions.requireQueueOnAddress(rights, address, queue);
+                }
             }
             if (queues != null && queue != null) {
                 queues.onAllowed(session, action, queue);
@@ -73,10 +83,23 @@ final class SessionRules {
 
     /** Its rights may have changed since they were checked. */
     void onNewConsumer(ServerConsumer consumer) {
-        Optional.ofNullable(server.getSessionByID(consumer.getSessionID()))
-                .map(logins::get)
+        loginOf(consumer)
                 .filter(login -> !permissions.allows(login.rights(), consumer))
                 .ifPresent(this::onNewRights);
+    }
+
+    /** Artemis copies a filter's retained messages to any queue that has the subscription's name, whatever its address. */
+    boolean mayDeliver(ServerConsumer consumer, Message message) {
+        return !(message instanceof ICoreMessage)
+                || !message.containsProperty(MQTTUtil.MQTT_MESSAGE_RETAIN_INITIAL_DISTRIBUTION_KEY)
+                || loginOf(consumer)
+                        .map(login -> permissions.mayReceive(login.rights(), message))
+                        .orElse(true);
+    }
+
+    private Optional<Login> loginOf(ServerConsumer consumer) {
+        return Optional.ofNullable(server.getSessionByID(consumer.getSessionID()))
+                .map(logins::get);
     }
 
     /** Artemis checks this right apart from the session. */

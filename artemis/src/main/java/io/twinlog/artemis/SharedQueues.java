@@ -9,8 +9,8 @@ import io.twinlog.registry.Loss;
 import io.twinlog.registry.Registration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
@@ -46,8 +46,8 @@ final class SharedQueues implements AutoCloseable {
     /** Artemis does not tell a plugin who declares a queue, but has checked that session's rights on the same thread. */
     private static final ThreadLocal<Declaration> DECLARING = new ThreadLocal<>();
 
-    /** The queues that are known to have a shared definition. */
-    private final Set<String> shared = ConcurrentHashMap.newKeySet();
+    /** The shared definition that each of this broker's queues is known to stand for. */
+    private final Map<String, String> shared = new ConcurrentHashMap<>();
 
     private final Map<String, Ownership> owned = new ConcurrentHashMap<>();
     private final AtomicBoolean started = new AtomicBoolean();
@@ -75,12 +75,16 @@ final class SharedQueues implements AutoCloseable {
             DECLARING.set(new Declaration(session, name));
         } else if (action == CheckType.CONSUME) {
             Queue queue = server.locateQueue(name);
-            if (queue != null
-                    && queue.isExclusive()
-                    && covers(queue.getAddress())
-                    && (!isMqtt(session) || shared.contains(queue.getName().toString()))) {
-                own(queue.getName().toString(), null, session);
+            if (queue != null) {
+                ownIfExclusive(queue, session);
             }
+        }
+    }
+
+    private void ownIfExclusive(Queue queue, ServerSession session) throws ActiveMQException {
+        String name = queue.getName().toString();
+        if (queue.isExclusive() && covers(queue.getAddress()) && (!isMqtt(session) || shared.containsKey(name))) {
+            own(name, null, session);
         }
     }
 
@@ -113,17 +117,17 @@ final class SharedQueues implements AutoCloseable {
             await(() -> queues.declare(name, definition));
         }
         if (definition != null) {
-            shared.add(name);
+            shared.put(name, definition);
         }
     }
 
     /** @param session null if no client asks for it */
     void beforeDestroy(Queue queue, @Nullable SecurityAuth session) throws ActiveMQException {
         String name = queue.getName().toString();
-        if (!isReconciling() && shared.contains(name)) {
-            if (queue.isExclusive() && session instanceof ServerSession client) {
-                own(name, null, client);
-            }
+        if (session instanceof ServerSession client) {
+            ownIfExclusive(queue, client);
+        }
+        if (!isReconciling() && shared.containsKey(name)) {
             await(() -> queues.delete(name));
             shared.remove(name);
         }
@@ -167,8 +171,12 @@ final class SharedQueues implements AutoCloseable {
         if (definition != null) {
             QueueConfiguration queue = QueueConfiguration.fromJSON(definition).setName(name);
             if (covers(queue.getAddress())) {
-                shared.add(name);
+                if (before != null && !definition.equals(shared.get(name)) && !standsFor(before, queue)) {
+                    shared.remove(name);
+                    destroyOnceUnused(before);
+                }
                 server.createQueue(queue, true);
+                shared.put(name, definition);
             }
             return;
         }
@@ -178,15 +186,33 @@ final class SharedQueues implements AutoCloseable {
                 && covers(before.getAddress())
                 && !before.isConfigurationManaged()
                 && !before.isAutoCreated()
-                && !before.isTemporary()) {
-            if (before.getMessageCount() > 0 || before.getConsumerCount() > 0) {
-                throw new IllegalStateException(
-                        "it was deleted, and stays here until it has no messages and no consumers");
-            }
-            Queue now = server.locateQueue(name);
-            if (now != null && now.getID().equals(before.getID())) {
-                server.destroyQueue(before.getName(), null, true, false, false, true);
-            }
+                && !before.isTemporary()
+                && before.isDurable()) {
+            destroyOnceUnused(before);
+        }
+    }
+
+    /** Whether it lasts, and gets the same messages for the same consumers. The broker's own configuration always stands. */
+    private static boolean standsFor(Queue queue, QueueConfiguration definition) throws ActiveMQException {
+        return queue.isConfigurationManaged()
+                || (queue.isDurable()
+                        && !queue.isAutoCreated()
+                        && queue.getAddress().equals(definition.getAddress())
+                        && queue.getRoutingType() == definition.getRoutingType()
+                        && queue.isExclusive() == Boolean.TRUE.equals(definition.isExclusive())
+                        && Objects.equals(queue.getFilter(), FilterImpl.createFilter(definition.getFilterString())));
+    }
+
+    private void destroyOnceUnused(Queue queue) throws Exception {
+        if (!covers(queue.getAddress())) {
+            throw new IllegalStateException("a queue on an address that is not shared has its name");
+        } else if (queue.getMessageCount() > 0 || queue.getConsumerCount() > 0) {
+            throw new IllegalStateException(
+                    "it was deleted or declared anew, and stays as it is here until it has no messages and no consumers");
+        }
+        Queue now = server.locateQueue(queue.getName());
+        if (now != null && now.getID().equals(queue.getID())) {
+            server.destroyQueue(queue.getName(), null, true, false, false, true);
         }
     }
 

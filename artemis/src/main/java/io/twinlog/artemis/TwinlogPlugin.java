@@ -24,6 +24,7 @@ import org.apache.activemq.artemis.core.remoting.impl.netty.NettyConnection;
 import org.apache.activemq.artemis.core.security.SecurityAuth;
 import org.apache.activemq.artemis.core.server.ActivateCallback;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.MessageReference;
 import org.apache.activemq.artemis.core.server.Queue;
 import org.apache.activemq.artemis.core.server.ServerConsumer;
 import org.apache.activemq.artemis.core.server.ServerSession;
@@ -196,7 +197,8 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
                     session,
                     open.connectionLogins
                             .loginOf(session.getRemotingConnection(), session.getUsername())
-                            .orElse(null));
+                            .orElse(null),
+                    open.connectionLogins::rightsNow);
         }
     }
 
@@ -208,6 +210,12 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     @Override
     public void afterCreateConsumer(ServerConsumer consumer) {
         Optional.ofNullable(store).ifPresent(open -> open.sessions.onNewConsumer(consumer));
+    }
+
+    @Override
+    public boolean canAccept(ServerConsumer consumer, MessageReference reference) {
+        Store open = store;
+        return open == null || open.sessions.mayDeliver(consumer, reference.getMessage());
     }
 
     @Override

@@ -5,6 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
+import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
+import io.netty.handler.codec.mqtt.MqttVersion;
 import io.twinlog.broker.BrokerTables;
 import io.twinlog.broker.Devices;
 import io.twinlog.broker.Policies;
@@ -12,6 +17,7 @@ import io.twinlog.broker.Policies.TopicList;
 import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.broker.policy.Subject;
 import io.twinlog.broker.policy.TopicPattern;
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.launcher.FreePorts;
@@ -88,6 +94,16 @@ class FleetRulesTest {
         void publish(String topic, String text) throws MqttException {
             client.publish(topic, text.getBytes(UTF_8), 1, false);
         }
+
+        /** Whether the broker takes it. */
+        boolean retain(String topic, String text) {
+            try {
+                client.publish(topic, text.getBytes(UTF_8), 1, true);
+                return true;
+            } catch (MqttException refusal) {
+                return false;
+            }
+        }
     }
 
     private static final List<AutoCloseable> OPENED = new ArrayList<>();
@@ -113,7 +129,7 @@ class FleetRulesTest {
         TwinlogPlugin plugin = new TwinlogPlugin();
         plugin.init(Map.of(
                 "connect",
-                String.join(",", cluster.seatAddresses()),
+                String.join(", ", cluster.seatAddresses()),
                 "tables",
                 "fleet",
                 "timeoutMs",
@@ -208,6 +224,43 @@ class FleetRulesTest {
         assertThat(office.inbox.take()).isEqualTo("honest");
     }
 
+    @Test
+    void aDelayedWillNeedsItsPermissionWhenItIsDue() throws Exception {
+        addUser("late", "late/denied", "late/allowed");
+        Device office = device(east, "executor", "office", true);
+        office.subscribe("late/#");
+        MqttProperties lasting = new MqttProperties();
+        lasting.add(new IntegerProperty(MqttPropertyType.SESSION_EXPIRY_INTERVAL.value(), 3600));
+        MqttProperties delayed = new MqttProperties();
+        delayed.add(new IntegerProperty(MqttPropertyType.WILL_DELAY_INTERVAL.value(), 3600));
+        List<String> clients = List.of("denied", "allowed");
+        for (String id : clients) {
+            BareClient.admitted(
+                            east.port,
+                            MqttMessageBuilders.connect()
+                                    .protocolVersion(MqttVersion.MQTT_5)
+                                    .clientId(id)
+                                    .username("late")
+                                    .password("key".getBytes(UTF_8))
+                                    .properties(lasting)
+                                    .willFlag(true)
+                                    .willTopic("late/" + id)
+                                    .willMessage(id.getBytes(UTF_8))
+                                    .willProperties(delayed)
+                                    .build())
+                    .close();
+            await(() -> db.get("fleet_clients", with("id", id)).isEmpty());
+        }
+
+        policies.remove(db, Subject.user("late"), BOTH, List.of("late/denied"));
+        for (String id : clients) {
+            // The end of a session makes its will due.
+            StoredSession.of(east.server, id).orElseThrow().discard();
+        }
+
+        assertThat(office.inbox.take()).isEqualTo("allowed");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aChangeEndsTheSubscriptionsThatItForbidsAndNoOthers(boolean isConnected) throws Exception {
@@ -259,6 +312,87 @@ class FleetRulesTest {
     }
 
     @Test
+    void aRetainedMessageCannotReplaceThoseOfAForeignQueue() throws Exception {
+        addUser("wiper", "wiper/#");
+        ClientSession office = session(east, "office");
+        office.createQueue(QueueConfiguration.of("invoices"));
+        for (int i = 0; i < 3; i++) {
+            office.createProducer("invoices").send(office.createMessage(true));
+        }
+
+        List<Boolean> accepted = new ArrayList<>();
+        for (String topic : List.of("wiper/a", "wiper/a::invoices", "wiper/a::unmade")) {
+            accepted.add(device(east, "wiper", "wiper", true).retain(topic, "forged"));
+        }
+
+        assertThat(east.server.locateQueue("invoices").getMessageCount()).isEqualTo(3);
+        assertThat(east.server.locateQueue("unmade")).isNull();
+        assertThat(accepted).containsExactly(true, false, false);
+    }
+
+    @Test
+    void aDenialCoversTheQueueThatKeepsATopicsRetainedMessage() throws Exception {
+        addUser("almost");
+        db.delete(policies.table(), with("subject", "all"));
+        db.put(
+                policies.table(),
+                with("subject", "user:almost").and("denyPublish", "firmware/#").and("denySubscribe", "firmware/#"));
+        Device office = device(east, "publisher", "office", true);
+        assertThat(office.retain("firmware/url", "true")).isTrue();
+
+        device(east, "almost", "almost", true).retain("$sys/mqtt/retain/firmware/url", "forged");
+
+        office.subscribe("firmware/url");
+        assertThat(office.inbox.take()).isEqualTo("true");
+        Device almost = device(east, "almost", "almost", true);
+        assertThat(almost.subscribe("$share/$sys/mqtt/retain/firmware/url")).isEqualTo(REFUSED);
+        assertThat(almost.subscribe("$other/firmware/url")).isEqualTo(1);
+    }
+
+    @Test
+    void aQueueWithTheNameOfASubscriptionBringsNoForbiddenRetainedMessage() throws Exception {
+        addUser("curious", "curious/#");
+        Device office = device(east, "publisher", "office", true);
+        assertThat(office.retain("vault/code", "secret")).isTrue();
+        assertThat(office.retain("curious/own", "open")).isTrue();
+        session(east, "curious").createQueue(QueueConfiguration.of("c1.vault.#").setAddress("curious.q"));
+
+        Device curious = device(east, "c1", "curious", true);
+        curious.subscribe("vault/#");
+        office.publish("curious/q", "live");
+
+        assertThat(curious.inbox.take()).isEqualTo("live");
+        curious.subscribe("curious/own");
+        assertThat(curious.inbox.take()).isEqualTo("open");
+    }
+
+    @Test
+    void noUserMakesTheQueueForTheRetainedMessageOfAForbiddenTopic() throws Exception {
+        addUser("early", "early/#");
+        ClientSession early = session(east, "early");
+
+        assertThatThrownBy(() -> early.createQueue(
+                        QueueConfiguration.of("$sys.mqtt.retain.vault.next").setAddress("early.q")))
+                .isInstanceOf(ActiveMQSecurityException.class);
+        early.createQueue(QueueConfiguration.of("vault.next").setAddress("early.q"));
+    }
+
+    @Test
+    void aBackslashInATopicIsJudgedAsItWasSent() throws Exception {
+        addUser("corp\\ada", "homes/%u/#", "locks/#");
+        policies.add(
+                db,
+                Subject.user("corp\\ada"),
+                Set.of(TopicList.DENY_SUBSCRIBE),
+                List.of(TopicPattern.parse("locks/%u/#")));
+        Device ada = device(east, "ada", "corp\\ada", true);
+
+        assertThat(Stream.of("locks/corp\\ada", "locks/corp\\ada/v1.0", "homes/corp\\ada/+", "homes/corp\\ada/v1.0")
+                        .map(ada::subscribe))
+                .containsExactly(REFUSED, REFUSED, 1, 1);
+    }
+
+    @Test
     void aLimitCountsBothBrokersAndAKickFreesAPlace() throws Exception {
         addUser("single");
         policies.limit(db, Subject.user("single"), 1L);
@@ -299,6 +433,36 @@ class FleetRulesTest {
         assertThat(fresh.inbox.take()).isEqualTo("wanted");
         assertThat(east.server.locateQueue(id + "." + id + ".old")).isNull();
         assertThat(device(east, id, "office", false).hadASession).isTrue();
+    }
+
+    @Test
+    @KnownBug(
+            journal = "a-departed-clients-session-is-not-recorded",
+            failsWith = "whether the older session is resumed")
+    void aCleanStartEndsTheSessionOfAClientThatLeftBeforeItsConnack() throws Exception {
+        Device office = device(east, "witness", "office", true);
+        office.subscribe("hasty");
+        cluster.pause("n1");
+        try (BareClient hasty = new BareClient(east.port)) {
+            hasty.send(
+                            MqttMessageBuilders.connect()
+                                    .clientId("hasty")
+                                    .cleanSession(false)
+                                    .username("office")
+                                    .password("key".getBytes(UTF_8))
+                                    .build(),
+                            BareClient.message("hasty", "sent"))
+                    .hangUp();
+        } finally {
+            cluster.resume("n1");
+        }
+        office.inbox.take();
+
+        device(west, "hasty", "office", true).client.disconnect();
+
+        assertThat(device(east, "hasty", "office", false).hadASession)
+                .as("whether the older session is resumed")
+                .isFalse();
     }
 
     @Test
@@ -358,10 +522,7 @@ class FleetRulesTest {
         sender.createProducer("jobs.full").send(sender.createMessage(true));
         west.server.stop();
         for (String name : List.of("jobs.full", "jobs.empty")) {
-            patiently(() -> {
-                session.deleteQueue(name);
-                return true;
-            });
+            delete(session, name);
         }
         west.server.start();
 
@@ -410,6 +571,55 @@ class FleetRulesTest {
     }
 
     @Test
+    void onlyItsOwnerDeletesAnExclusiveQueueThatIsNotShared() throws Exception {
+        ClientSession owner = session(east, "office");
+        ClientSession rival = session(east, "office");
+        patiently(() -> declare(
+                owner, QueueConfiguration.of("jobs.brief").setDurable(false).setExclusive(true)));
+
+        assertThatThrownBy(() -> delete(rival, "jobs.brief")).hasMessageContaining("another connection owns it");
+
+        delete(owner, "jobs.brief");
+    }
+
+    @Test
+    void aBrokerThatMissedADeletionTakesTheNextDefinition() throws Exception {
+        ClientSession session = session(east, "office");
+        patiently(() -> declare(session, QueueConfiguration.of("jobs.again").setFilterString("size = 1")));
+        await(() -> west.server.locateQueue("jobs.again") != null);
+
+        west.server.stop();
+        delete(session, "jobs.again");
+        patiently(() -> declare(session, QueueConfiguration.of("jobs.again")));
+        west.server.start();
+
+        await(() ->
+                Stream.ofNullable(west.server.locateQueue("jobs.again")).anyMatch(queue -> queue.getFilter() == null));
+    }
+
+    @Test
+    void theEndOfAnAutoCreatedQueueLeavesTheSharedOneOfItsName() throws Exception {
+        ClientSession casual = session(west, "office");
+        casual.createQueue(QueueConfiguration.of("jobs.auto").setAutoCreated(true));
+        casual.createConsumer("jobs.auto");
+        ClientSession session = session(east, "office");
+        for (String name : List.of("jobs.auto", "jobs.afterAuto")) {
+            patiently(() -> declare(session, QueueConfiguration.of(name)));
+        }
+        await(() -> west.server.locateQueue("jobs.afterAuto") != null);
+
+        // Artemis's own deletion of an idle queue names no session either.
+        west.server.destroyQueue(SimpleString.of("jobs.auto"), null, false, true);
+
+        assertThat(db.get("fleet_queues", with("name", "jobs.auto"))
+                        .orElseThrow()
+                        .isNull("definition"))
+                .as("whether it is deleted everywhere")
+                .isFalse();
+        await(() -> west.server.locateQueue("jobs.auto") != null);
+    }
+
+    @Test
     void inAnOutageOnlySharedQueuesCannotBeDeclared() throws Exception {
         ClientSession session = session(east, "office");
         Device device = device(east, "steady", "office", false);
@@ -435,6 +645,13 @@ class FleetRulesTest {
             return false;
         }
         return true;
+    }
+
+    private static void delete(ClientSession session, String queue) throws Exception {
+        patiently(() -> {
+            session.deleteQueue(queue);
+            return true;
+        });
     }
 
     private static void addUser(String name, String... topics) {

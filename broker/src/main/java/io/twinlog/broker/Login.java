@@ -59,8 +59,7 @@ public final class Login {
     Chain<Login>.@Nullable Link link;
 
     /** Null once the login has ended. */
-    @Nullable
-    Listener listener;
+    volatile @Nullable Listener listener;
     /** The hash in the user's row that the password matches. Null while that is being found. */
     @Nullable
     PasswordHash match;
@@ -95,6 +94,11 @@ public final class Login {
     /** Completes once Twinlog has answered, with whether the check of the password may take long. */
     public CompletableFuture<Boolean> isSlowToCheck() {
         return firstRead.thenApply(row -> row.passwords().stream().anyMatch(PasswordHash::isSlow));
+    }
+
+    /** Whether it no longer follows its user's changes. */
+    public boolean hasEnded() {
+        return listener == null;
     }
 
     /** Whether no row has accepted it, and the broker's own checks stand for it. */

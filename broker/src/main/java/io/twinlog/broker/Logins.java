@@ -116,6 +116,11 @@ public final class Logins implements AutoCloseable {
         return begin(new Login(Kind.ENABLED, user, new byte[0], null, listener));
     }
 
+    /** {@linkplain #follow Follows} the user of a login that has ended, with its client ID. */
+    public Login followAgain(Login ended) {
+        return begin(new Login(Kind.ENABLED, ended.user, new byte[0], ended.clientId, () -> {}));
+    }
+
     /**
      * For a connection that another login module has let in. It needs no row. Once one accepts its password, it is a login like
      * any other. It is also revoked if that cannot be checked.

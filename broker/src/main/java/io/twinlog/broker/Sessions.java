@@ -48,7 +48,8 @@ final class Sessions {
             Set<String> ended = new HashSet<>(stale);
             if (request.cleanStart()) {
                 ended.addAll(counting);
-                counting.clear();
+                // The client may yet leave before this broker has discarded its own session.
+                counting.retainAll(Set.of(item(broker)));
             }
             ended.remove(item(broker));
             if (request.keepsSession()) {

@@ -325,6 +325,21 @@ class BrokerTest {
     }
 
     @Test
+    void aCleanStartThatWasGivenUpDoesNotHideASessionFromTheNext() {
+        Broker home = broker("home");
+        assertThat(findsAStaleSession(home, false, true)).isFalse();
+        Connection givenUp = home.connect(new Request("pump", "ada", KEY, null, true, true, false), why -> {});
+        givenUp.checked().join();
+        givenUp.takeId().join();
+        givenUp.recordSession().join();
+        givenUp.release().join();
+
+        assertThat(findsAStaleSession(broker("other"), true, false)).isFalse();
+
+        assertThat(findsAStaleSession(home, false, true)).isTrue();
+    }
+
+    @Test
     void aBrokerMakesItsOwnTablesAgain() {
         policies.limit(db, ACME, 5L);
         Broker broker = broker("b1");

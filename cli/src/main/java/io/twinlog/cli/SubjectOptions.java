@@ -28,6 +28,9 @@ class SubjectOptions {
     static final class Any extends SubjectOptions {
         @Option(names = "--role", paramLabel = "NAME", description = "For the users with this role.")
         void role(String name) {
+            if (name.contains(",")) {
+                throw new IllegalArgumentException("no role has a comma. Give one role at a time");
+            }
             subject = Subject.role(named(name));
         }
 
