@@ -34,6 +34,14 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Epochs were used again after every machine booted from a snapshot](epochs-after-secret-snapshots.md) | An assumption |
 | [At feature level 3, a node that missed its verdict served its wrong row](verdicts-are-missed-at-level-3.md) | Fixed |
 | [A crowd of devices kept a busy broker working for those that had given up](b1-a-crowd-outwaits-its-own-connects.md) | Fixed |
+| [The session of a client that left before its CONNACK is not recorded](a-departed-clients-session-is-not-recorded.md) | Open |
+| [A clean start that was given up hid a session from the next](an-abandoned-clean-start-hides-a-session.md) | Fixed |
+| [On Artemis, retained messages passed by the permissions](retained-messages-pass-by-permissions.md) | Fixed |
+| [On Artemis, a topic with a backslash was judged as another](a-backslash-escapes-a-denial.md) | Fixed |
+| [A delayed will went by old permissions](a-delayed-will-keeps-old-permissions.md) | Fixed |
+| [A denial for a list of roles denied nothing](a-denial-for-a-list-of-roles-denies-nothing.md) | Fixed |
+| [Any queue with its name passed for the shared one](a-local-queue-passes-for-the-shared-one.md) | Fixed |
+| [Another connection could delete an exclusive queue that was not durable](a-rival-deletes-an-exclusive-queue.md) | Fixed |
 | [Connected clients lost messages while Twinlog was down](b1-connected-clients-depend-on-twinlog.md) | Fixed |
 | [Logins blocked the broker's threads](b1-logins-block-the-brokers-threads.md) | Fixed |
 | [A client that sent and left lost its message at its user's limit on sessions](b2-send-and-leave-at-the-session-limit.md) | Fixed |
