@@ -6,6 +6,7 @@ import io.twinlog.core.state.AddedColumns;
 import io.twinlog.core.state.IndexedColumns;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.TableRef;
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -62,6 +63,7 @@ final class Compiler {
     /** Null unless a filter of its rows is being compiled. */
     private @Nullable Table filtered;
 
+    private final ByteSink filterLiterals = new ByteSink(0);
     private int terms;
     private int mostSteps;
     private long schemaBytes;
@@ -338,10 +340,16 @@ final class Compiler {
         }
         filtered = table;
         terms = 0;
+        filterLiterals.truncate(0);
         Check check = check(where);
         filtered = null;
         return new RowFilter(
-                number, check, terms, AddedColumns.of(table), KeyedRequests.isTable(table.name()) ? table : null);
+                number,
+                check,
+                terms,
+                filterLiterals.toByteArray(),
+                AddedColumns.of(table),
+                KeyedRequests.isTable(table.name()) ? table : null);
     }
 
     /** A node of 0.5.0 could neither run such a call after a failover, nor fetch its rows. */
@@ -432,6 +440,12 @@ final class Compiler {
     private Operand operand(Expression expression) {
         terms++;
         return switch (expression) {
+            case Expression.Literal literal
+            when filtered != null -> {
+                int offset = filterLiterals.size();
+                filterLiterals.writeRaw(Values.encode(List.of(literal.value())));
+                yield new Operand.FilterLiteral(offset);
+            }
             case Expression.Literal literal -> new Operand.Literal(Values.encode(List.of(literal.value())));
             case Expression.Argument(int index)
             when index >= 0 -> {

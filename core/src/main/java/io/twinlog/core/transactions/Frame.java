@@ -40,6 +40,9 @@ public final class Frame implements Operation {
 
     final ByteSink memory;
 
+    /** The offset of the literals of the filter that is running. */
+    int filterLiteralsAt;
+
     private final Frames shared;
     private final @Nullable RowKey[] keys = new RowKey[MEMOS];
 

@@ -66,6 +66,14 @@ sealed interface Operand {
         }
     }
 
+    /** @param offset among the literals of its filter */
+    record FilterLiteral(int offset) implements Operand {
+        @Override
+        public int evaluate(Frame frame) {
+            return frame.filterLiteralsAt + offset;
+        }
+    }
+
     record CountOf(int step) implements Operand {
         @Override
         public int evaluate(Frame frame) {

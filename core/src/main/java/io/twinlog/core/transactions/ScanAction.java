@@ -64,6 +64,7 @@ record ScanAction(
     /** Tests rows up to either maximum. Returns the position of the last that was dealt with, or null if there are no more. */
     byte @Nullable [] visitPassing(
             RowFilter test, Frame frame, Workspace workspace, int mostRows, int mostBytes, RowVisitor visitor) {
+        test.loadLiterals(frame);
         Quota tested = new Quota(mostRows, mostBytes);
         ByteSink last = new ByteSink();
         boolean complete = visit(frame, workspace, mostRows, mostBytes, (row, keyLength, valueLength) -> {

@@ -104,6 +104,15 @@ class QueryTest extends EngineScenario {
     }
 
     @Test
+    void aLongLiteralInAFilterIsNotChargedForEachRow() {
+        fill(MEMORY, 3000);
+        Scan scan = Scan.of(MEMORY).where(LT, with("id", "z".repeat(40_000))).where(GE, with("count", 2998));
+
+        assertThat(await(db.reads().countAsync(scan))).isEqualTo(2);
+        assertThat(ids(scan)).containsExactly(numbered(2998), numbered(2999));
+    }
+
+    @Test
     void aFilterSeesTheDefaultOfAColumnThatIsNewerThanTheRow() {
         fill(MEMORY, 3);
         await(db.tables().changeAsync(MEMORY, TableChange.NONE.add("tier", ColumnType.INT64, Value.of(7))));
