@@ -396,3 +396,5 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [`import` hid repeated keys, and `backup --to -` made a file](import-and-backup-mislead.md) | Fixed |
 | [A keyed disk write that had committed ended as unknown](a-keyed-disk-write-ends-unknown.md) | Fixed |
 | [`recover` of 0.5.0 dropped the commits in the redo log](old-recover-drops-the-redo-log.md) | Fixed |
+| [A filter could read the withheld results of keyed requests](a-filter-reads-withheld-results.md) | Fixed |
+| [A filter with a long literal failed with `too_large`](a-long-literal-in-a-filter-is-too-large.md) | Fixed |
