@@ -13,15 +13,19 @@ final class Vote<T> {
     static final String UNKNOWN_ORIGIN = "";
 
     private final Map<T, List<String>> origins = new LinkedHashMap<>();
+    private final int seats;
     private int absent;
+    private boolean originsKnown = true;
 
     Vote(int seats) {
+        this.seats = seats;
         absent = seats;
     }
 
     /** @param origin null if the seat runs release 0.5, which does not know whether it has a copy */
     void add(T value, @Nullable String origin) {
         origins.computeIfAbsent(value, _ -> new ArrayList<>()).add(origin == null ? UNKNOWN_ORIGIN : origin);
+        originsKnown &= origin != null;
         absent--;
     }
 
@@ -37,11 +41,15 @@ final class Vote<T> {
         return origins.getOrDefault(value, List.of()).size();
     }
 
-    /** The value that at least two witnesses have, if they are a majority whatever the absent seats would say. */
+    /**
+     * The value that at least two witnesses have, if they are a majority whatever the absent seats would say. Seats that tell
+     * no origin may all be independent, so beside them it takes a majority of the seats too.
+     */
     Optional<T> winner() {
         long all = absent + origins.values().stream().mapToLong(Vote::witnesses).sum();
         return origins.entrySet().stream()
                 .filter(side -> witnesses(side.getValue()) > Math.max(1, all / 2))
+                .filter(side -> originsKnown || side.getValue().size() > seats / 2)
                 .map(Map.Entry::getKey)
                 .findFirst();
     }

@@ -207,7 +207,9 @@ class DisputeTest extends TamperedCluster {
 
     SimulatedNode tieTheDiskTable() {
         SimulatedNode right = copyAWrongDisk();
-        assertThat(cluster.verify().outcome()).isEqualTo(Outcome.DIFFERS);
+        VerifyReport report = cluster.verify();
+        assertThat(report.outcome()).isEqualTo(Outcome.DIFFERS);
+        assertThat(report.nodes().getFirst().detail()).contains("none is rebuilt", "--trust");
         return right;
     }
 
