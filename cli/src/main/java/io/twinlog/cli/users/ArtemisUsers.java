@@ -31,7 +31,7 @@ public final class ArtemisUsers {
                 file.add(
                         "user " + Failure.quote(name),
                         () -> new ImportedUser(
-                                name, hash((String) value), rolesOfUsers.getOrDefault(name, List.of()), null, true));
+                                name, hash(name, (String) value), rolesOfUsers.getOrDefault(name, List.of()), null, true));
                 return value;
             }
         };
@@ -59,7 +59,7 @@ public final class ArtemisUsers {
         }
     }
 
-    private static String hash(String value) {
+    private static String hash(String name, String value) {
         Matcher hashed = HASHED.matcher(value);
         if (hashed.matches()) {
             return Hashes.ofPbkdf2("sha1", hashed.group(1), hashed.group(2), hashed.group(3));
@@ -70,6 +70,10 @@ public final class ArtemisUsers {
         } else if (value.matches("\\$(6|7|argon2id)\\$.{80,}")) {
             // Such a file is also valid as properties, and its hashes would become the passwords.
             throw ErrorCode.BAD_REQUEST.failure("this is a hash of Mosquitto; use --format mosquitto");
+        } else if (value.matches("\\$2[aby]\\$\\d\\d\\$.{53}")) {
+            throw ErrorCode.BAD_REQUEST.failure("this is a bcrypt hash, which Artemis does not write");
+        } else if (name.matches("\\[?\\{\"\\w+\"")) {
+            throw ErrorCode.BAD_REQUEST.failure("this is JSON; use --format rabbitmq or emqx");
         }
         return Hashes.ofPassword(value);
     }

@@ -59,7 +59,7 @@ public final class EmqxUsers {
                     .parse(file.text());
             List<String> header = parser.iterator().next().toList();
             for (CSVRecord cells : parser) {
-                if (cells.size() > 1 || !cells.get(0).isEmpty()) {
+                if (!cells.stream().allMatch(String::isEmpty)) {
                     file.add("line " + parser.getCurrentLineNumber(), () -> user(object(header, cells)));
                 }
             }

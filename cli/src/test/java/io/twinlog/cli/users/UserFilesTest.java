@@ -64,6 +64,11 @@ class UserFilesTest {
     }
 
     @Test
+    void aSpreadsheetsEmptyRowsAreSkipped() throws IOException {
+        assertThat(only(read("emqx", "user_id,password\r\nada,key\r\n,\r\n")).name()).isEqualTo("ada");
+    }
+
+    @Test
     void argon2IsReadAsItsReferenceLibraryWritesItForMosquitto() throws IOException {
         String line =
                 "ada:$argon2id$v=19$m=47104,t=1,p=1$MDEyMzQ1Njc4OWFiY2RlZjAxMjM0NTY3ODlhYmNkZWYwMTIzNDU2Nzg5YWJjZGVmMDEyMzQ1Njc4OWFiY2RlZg"
@@ -166,6 +171,8 @@ class UserFilesTest {
         assertThatThrownBy(() -> read("emqx", REAL.get("rabbitmq"))).hasMessageContaining("auth_mnesia");
         assertThatThrownBy(() -> read("rabbitmq", REAL.get("emqx"))).hasMessageContaining("bad JSON at line 1");
         assertThat(read("artemis", REAL.get("mosquitto")).users()).isEmpty();
+        assertThat(read("artemis", "{\"users\":[]}").users()).isEmpty();
+        assertThat(read("artemis", "ada:$2y$05$" + "a".repeat(53)).users()).isEmpty();
         assertThat(read("mosquitto", REAL.get("artemis")).users()).isEmpty();
     }
 
