@@ -69,7 +69,7 @@ class Agent:
     def receive(self, message: Message) -> None:
         if "event" not in message:
             self.unanswered.pop(message["id"])(message)
-        elif device := self.devices.get(message["connection"]):
+        elif device := self.devices.get(message.get("connection", "")):
             if message["event"] == "close":
                 device.dismiss(f"goodbye: {message['why']}")
             elif message["event"] == "rights":

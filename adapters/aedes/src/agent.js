@@ -58,21 +58,27 @@ export class Connection {
 /** Admits and releases connections, and resumes them whenever the agent has been away. It knows nothing of Aedes. */
 export class Agent {
   #link;
-  #timeoutMs;
   /** @type {Map<string, Connection>} */
   #connections = new Map();
   /** Each sends the request of an admission that still has no answer. @type {Set<() => void>} */
   #admissions = new Set();
+  /** The client IDs whose stored sessions have ended, until their next admission. @type {Set<string>} */
+  #staleSessions = new Set();
 
   /** @param {import("./types.js").Options} options */
-  constructor({ socket, timeoutMs = 15_000, warn = console.warn }) {
+  constructor({ socket, warn = console.warn }) {
     if (!socket) throw new TypeError("options.socket must be the path of the agent's socket");
-    this.#timeoutMs = timeoutMs;
-    this.#link = new Link(socket, { warn, onOpen: () => this.#catchUp(), onEvent: (event) => this.#obey(event) });
+    this.#link = new Link(socket, {
+      warn,
+      onOpen: () => this.#catchUp(),
+      // This only forgets the clients that have left.
+      onFailure: () => this.#admissions.forEach((send) => send()),
+      onEvent: (event) => this.#obey(event),
+    });
   }
 
   /**
-   * Fails with a {@link Refusal}.
+   * Fails with a {@link Refusal}, or if the client has left before it could be sent.
    * @param {Message} fields those of an `admit`
    * @param {() => void} close closes the client's connection
    * @param {() => boolean} hasLeft a client that has left is not sent, since it might displace its own next connection
@@ -80,23 +86,20 @@ export class Agent {
    */
   admit(fields, close, hasLeft) {
     return new Promise((resolve, reject) => {
-      const giveUp = () => {
-        this.#admissions.delete(send);
-        reject(new Refusal({ code: "unavailable", message: "Twinlog's agent did not answer in time" }));
+      const send = () => {
+        if (hasLeft()) {
+          this.#admissions.delete(send);
+          return reject(new Error("the client has left"));
+        }
+        this.#link.send({ op: "admit", ...fields }, (answer) => {
+          this.#admissions.delete(send);
+          if (answer.error) return reject(new Refusal(answer.error));
+          const connection = new Connection(answer, close);
+          if (this.#staleSessions.delete(fields.client)) connection.hasStaleSession = true;
+          this.#connections.set(connection.id, connection);
+          resolve(connection);
+        });
       };
-      const timeout = setTimeout(giveUp, this.#timeoutMs).unref();
-      const send = () =>
-        hasLeft()
-          ? giveUp()
-          : this.#link.send({ op: "admit", ...fields }, (answer) => {
-              clearTimeout(timeout);
-              const isWanted = this.#admissions.delete(send);
-              if (answer.error) return reject(new Refusal(answer.error));
-              const connection = new Connection(answer, close);
-              this.#connections.set(connection.id, connection);
-              if (isWanted) resolve(connection);
-              else this.release(connection);
-            });
       this.#admissions.add(send);
       send();
     });
@@ -146,5 +149,6 @@ export class Agent {
     const connection = this.#connections.get(event.connection);
     if (event.event === "close") connection?.end(event.why, event.publish);
     else if (event.event === "rights") connection?.update(event);
+    else if (event.event === "staleSession") this.#staleSessions.add(event.client);
   }
 }

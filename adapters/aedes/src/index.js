@@ -22,7 +22,7 @@ const RETURN_CODES = { bad_id: 2, id_in_use: 2, bad_user: 4, limit: 5, will: 5 }
 /** @type {typeof import("./types.js").useTwinlog} */
 export function useTwinlog(broker, options) {
   const agent = new Agent(options);
-  const admissions = new Admissions(broker, agent);
+  const admissions = new Admissions(broker, agent, options.timeoutMs ?? 15_000);
   const { preConnect, authenticate, authorizePublish, authorizeSubscribe, authorizeForward } = broker;
   /** @type {WeakMap<Client, string | undefined>} */
   const wills = new WeakMap();
@@ -64,6 +64,7 @@ export function useTwinlog(broker, options) {
 class Admissions {
   #broker;
   #agent;
+  #timeoutMs;
   /** The last admission in progress of each client ID. @type {Map<string, Promise<void>>} */
   #latest = new Map();
   /** @type {WeakMap<Client, Promise<void>>} */
@@ -74,30 +75,39 @@ class Admissions {
   /**
    * @param {Aedes} broker
    * @param {Agent} agent
+   * @param {number} timeoutMs
    */
-  constructor(broker, agent) {
+  constructor(broker, agent, timeoutMs) {
     this.#broker = /** @type {Aedes & { persistence: Persistence, clients: Record<string, Client | undefined> }} */ (
       broker
     );
     this.#agent = agent;
+    this.#timeoutMs = timeoutMs;
   }
 
   /**
-   * Those of one client ID take turns, so that Aedes and Twinlog agree on which came last.
+   * Those of one client ID take turns, so that Aedes and Twinlog agree on which came last. A turn outlasts its client's
+   * timeout, since even a late answer can end the stored session.
    * @param {Client} client
    * @param {string} user
    * @param {string} passwordBase64
    * @param {string | undefined} willTopic
+   * @returns {Promise<void>}
    */
-  async admit(client, user, passwordBase64, willTopic) {
+  admit(client, user, passwordBase64, willTopic) {
     const run = () => this.#admitNow(client, user, passwordBase64, willTopic);
     const turn = this.#latest.get(client.id)?.then(run, run) ?? run();
     this.#latest.set(client.id, turn);
-    try {
-      await turn;
-    } finally {
-      if (this.#latest.get(client.id) === turn) this.#latest.delete(client.id);
-    }
+    return new Promise((resolve, reject) => {
+      const timeout = setTimeout(
+        () => reject(new Error("Twinlog's agent did not answer in time")),
+        this.#timeoutMs,
+      ).unref();
+      turn.then(resolve, reject).finally(() => {
+        clearTimeout(timeout);
+        if (this.#latest.get(client.id) === turn) this.#latest.delete(client.id);
+      });
+    });
   }
 
   /** @type {Admissions["admit"]} */

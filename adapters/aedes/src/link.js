@@ -2,7 +2,7 @@ import { createConnection } from "node:net";
 
 /**
  * @typedef {Record<string, any>} Message one line of the protocol in docs/agent.md
- * @typedef {{ onOpen(): void, onEvent(event: Message): void, warn(message: string): void }} LinkListener
+ * @typedef {{ onOpen(): void, onFailure(): void, onEvent(event: Message): void, warn(message: string): void }} LinkListener
  */
 
 /** A random pause that grows from 20 ms to a second. @param {number} failures */
@@ -90,6 +90,7 @@ export class Link {
     this.isOpen = false;
     this.#unanswered.clear();
     if (this.#isClosed) return;
+    this.#listener.onFailure();
     if (this.#failures === 0)
       this.#listener.warn(`New clients must wait, since Twinlog's agent cannot be reached: ${problem}`);
     this.#retry = setTimeout(() => {

@@ -279,6 +279,23 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
             tell(connection -> out.write(Messages.changed(connection, tickets.issue(connection.resumption()))));
         }
 
+        /** What the socket has taken outlasts the agent. */
+        @Override
+        public CompletableFuture<?> onStaleSession(String clientId) {
+            CompletableFuture<Boolean> told = new CompletableFuture<>();
+            onThread(() -> {
+                out.write(Messages.staleSession(clientId));
+                out.flush().addListener(sent -> {
+                    if (sent.isSuccess()) {
+                        told.complete(true);
+                    } else {
+                        told.completeExceptionally(sent.cause());
+                    }
+                });
+            });
+            return told;
+        }
+
         private void tell(Consumer<Connection> event) {
             onThread(() -> {
                 var _ = answered.thenAccept(connection -> {

@@ -151,6 +151,13 @@ final class Messages {
         };
     }
 
+    static Json.Output staleSession(String clientId) {
+        return out -> {
+            out.writeStringField("event", "staleSession");
+            out.writeStringField("client", clientId);
+        };
+    }
+
     static Json.Output close(String id, Connection connection, Why why) {
         return out -> {
             out.writeStringField("event", "close");

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -154,7 +155,7 @@ public final class Broker implements AutoCloseable {
 
     /**
      * Checks a client's user and limits, and gives it its ID. It fails with {@link Denied} if the rules refuse it, and nothing is
-     * then left to release. Cancel it if the client leaves. The listener hears nothing unless it has succeeded.
+     * then left to release. Cancel it if the client leaves. Unless it succeeds, the listener hears only of a stale session.
      */
     public CompletableFuture<Connection> admit(Request request, ConnectionListener listener) {
         CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
@@ -165,7 +166,8 @@ public final class Broker implements AutoCloseable {
                 connection
                         .checked()
                         .thenCompose(accepted -> connection.takeId())
-                        .thenCompose(taken -> recordSession(connection, handedOver)),
+                        .thenCompose(taken -> tellOfStaleSession(connection, listener))
+                        .thenCompose(told -> recordSession(connection, handedOver)),
                 handedOver);
     }
 
@@ -189,6 +191,10 @@ public final class Broker implements AutoCloseable {
     /** Begins an admission whose steps the caller takes. It must {@linkplain Connection#release release} it, whatever comes of them. */
     public Connection connect(Request request, ConnectionListener listener) {
         return begin(new Connection(this, request, settings.logins, System.currentTimeMillis(), listener, NOW));
+    }
+
+    private static CompletionStage<?> tellOfStaleSession(Connection connection, ConnectionListener listener) {
+        return connection.hasStaleSession() ? listener.onStaleSession(connection.clientId()) : NOW;
     }
 
     /** The record forgets that a session was stale, so that is kept here until some admission of the ID has told the broker. */

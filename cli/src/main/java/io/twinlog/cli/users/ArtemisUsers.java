@@ -31,7 +31,11 @@ public final class ArtemisUsers {
                 file.add(
                         "user " + Failure.quote(name),
                         () -> new ImportedUser(
-                                name, hash(name, (String) value), rolesOfUsers.getOrDefault(name, List.of()), null, true));
+                                name,
+                                hash(name, (String) value),
+                                rolesOfUsers.getOrDefault(name, List.of()),
+                                null,
+                                true));
                 return value;
             }
         };

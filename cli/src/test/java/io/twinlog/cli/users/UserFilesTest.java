@@ -65,7 +65,8 @@ class UserFilesTest {
 
     @Test
     void aSpreadsheetsEmptyRowsAreSkipped() throws IOException {
-        assertThat(only(read("emqx", "user_id,password\r\nada,key\r\n,\r\n")).name()).isEqualTo("ada");
+        assertThat(only(read("emqx", "user_id,password\r\nada,key\r\n,\r\n")).name())
+                .isEqualTo("ada");
     }
 
     @Test
