@@ -4,6 +4,8 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 
 | bug | state |
 | --- | --- |
+| [Aedes resumed a session that a clean start had ended](aedes-resumes-an-ended-session.md) | Partly fixed |
+| [Other files passed for Artemis's users](other-files-pass-for-artemis-users.md) | Fixed |
 | [On small machines, faults that come close together make calls late](f1-faults-close-together-make-calls-late.md) | Open |
 | [One run of churn paused all commits for a second](f3-one-pause-of-a-second.md) | Open |
 | [The default memory holds 1,175 MiB of tables, and not 1,250](f4-less-room-for-tables.md) | Open |
