@@ -29,6 +29,8 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A peer of 0.5.0 with an unusual key was refused by a node with a usual one](an-old-peer-with-an-unusual-key-is-refused.md) | Fixed |
 | [BoringSSL refused the certificates of other nodes](boringssl-refuses-a-nodes-certificate.md) | Fixed |
 | [A copy carried a replica past a revocation](a-copy-carries-a-replica-past-a-revocation.md) | Fixed |
+| [Two upgraded seats outvoted three of 0.5.0](two-upgraded-seats-outvote-three.md) | Fixed |
+| [A start cache crashed the JVM on an older processor](a-start-cache-crashes-an-older-processor.md) | Fixed |
 | [A running node made the cluster wait for a seat that it had seen leave](a-running-node-lists-a-seat-that-it-saw-leave.md) | Fixed |
 | [A node asked for `--disk-restored` although it had it](a-restored-node-asks-for-its-own-flag.md) | Fixed |
 | [A torn row that held a copy of a log passed for damage](a-stored-log-passes-for-damage.md) | Partly fixed |
