@@ -1,7 +1,7 @@
 # The recorded check of release 0.6.0
 
 Clients recorded what they sent and got back while nodes failed, and checkers compared that record with the promises. The recorders and checkers were written apart from the product, for release 0.5.0, and are not in this repository.
-**They found no lost write and no wrong answer in 8 runs with 367 faults.** Their one objection was [a known exit code](#the-objection).
+**They found no lost write and no wrong answer in 11 runs with 518 faults.** Their one objection was [a known exit code](#the-objection).
 
 ## Method
 
@@ -28,7 +28,7 @@ A *light* run gave the nodes only the quick compiler, and `--silence-ms 1000`. A
 
 The first two also had the change of `43bde576`. Seeds from 604 on have the standby connections of clients, and those from 607 on have the logs' beats.
 
-| record | judged in all runs |
+| record | judged in those eight runs |
 | --- | --- |
 | Random programs, run again on plain maps | 1,532,295 |
 | Appends to lists, and reads of them | 74,115 |
@@ -41,6 +41,19 @@ The first two also had the change of `43bde576`. Seeds from 604 on have the stan
 | Admissions of the registry | 10,721 |
 
 The place of a commit that a reset erased cannot be known, so 89,707 programs and 208 interactive commits near resets were not replayed. In seed 603, 24 flaws were planted in the record, and each was caught.
+
+## Later runs
+
+The same check ran again after the work on [coming back](coming-back.md), and had no objection. Near resets, 70,546 programs could not be replayed. Seed 702 also checked three backups.
+
+| seed | commit | disks | seconds | faults | resets | longest recovery | programs replayed | watched changes |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 701 | `85b0d9ea` | strict | 160 | 62 | 3 | 10.2 s | 198,576 | 37,611 |
+| 702 | `3d129930` | trusted | 160 | 41 | 2 | 19.2 s | 248,436 | 52,710 |
+| 703 | `841ff440` | strict | 130 | 48 | 3 | 15.1 s | 168,308 | 34,801 |
+
+Its tables are small, so the sliced copy had a run of its own, on `3d129930`. Five seats held 650,000 memory rows, most in hashed tables, while others were rewritten.
+Three times a seat was restarted, and another was killed during its copy. Afterwards `verify` found all seats the same, and an export had every imported row.
 
 ## The objection
 
@@ -60,6 +73,5 @@ In seed 601 a node got SIGTERM about 15 ms after it was started, and died of the
 ## Not checked
 
 - Nine seats, the brief's rate, real disks, TLS, credentials, upgrades and the Artemis plugin.
-- The rows of a backup. One was restored, but no watch covered the whole of its time, so its rows could not be compared.
 - How late a lease may end. Its row was seen up to 20 s after its time, which was not traced.
 - Why the longest recoveries took so long. Only that of seed 604 was traced, mostly to a slow start of the JVM.
