@@ -405,4 +405,4 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [`recover` of 0.5.0 dropped the commits in the redo log](old-recover-drops-the-redo-log.md) | Fixed |
 | [A filter could read the withheld results of keyed requests](a-filter-reads-withheld-results.md) | Fixed |
 | [A filter with a long literal failed with `too_large`](a-long-literal-in-a-filter-is-too-large.md) | Fixed |
-| [Two old disks left the disk log without a leader](two-old-disks-leave-the-disk-log-without-a-leader.md) | Open |
+| [Two old disks left the disk log without a leader](two-old-disks-leave-the-disk-log-without-a-leader.md) | Fixed |

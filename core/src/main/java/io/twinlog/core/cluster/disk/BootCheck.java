@@ -78,6 +78,17 @@ final class BootCheck {
         return null;
     }
 
+    /** Whether the check can never pass, since witnesses flush no boot of a disk that lacks one, whatever the era of its log. */
+    boolean isRefusedByEveryMajority(Configuration voters) {
+        List<Member> refusing = witnesses().stream()
+                .filter(peer -> peer.report().disk().sightings().stream()
+                        .anyMatch(seen ->
+                                concernsUs(seen) && !seen.outvoted() && boots.lacks(seen.bootCount(), seen.bootId())))
+                .map(Peer::disk)
+                .toList();
+        return !refusing.isEmpty() && !voters.hasQuorum(voter -> !refusing.contains(voter));
+    }
+
     /** Whether a seat remembers that this disk's tables differed from a majority's. */
     boolean outvoted() {
         return witnesses().stream().anyMatch(this::remembersVerdict);

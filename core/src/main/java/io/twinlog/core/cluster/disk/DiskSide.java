@@ -404,6 +404,9 @@ public final class DiskSide {
         witness.review(log.configuration());
         Identity own = Objects.requireNonNull(identity);
         String exposure = bootCheck.exposure(log.last());
+        if (exposure == null && member == null && bootCheck.isRefusedByEveryMajority(log.configuration())) {
+            exposure = "other seats saw a start of this node that the disk does not record";
+        }
         boolean outvoted = !trust.forked() && bootCheck.outvoted() && !bootCheck.rebuiltSinceOutvoted();
         if (outvoted && !verdictsBind()) {
             rejoinAsSuspect();

@@ -56,6 +56,11 @@ class SeedsTest {
     }
 
     @Test
+    void anOldDiskThatAloneHoldsTheStartOfAnEraIsRebuilt() {
+        assertThat(SeededRun.run(555660000000090L, Trace.silent()).failure()).isNull();
+    }
+
+    @Test
     void aReplayTakesTheSameCourseAndAnotherSeedDoesNot() {
         PrintStream nowhere = new PrintStream(OutputStream.nullOutputStream());
         List<Long> first = LongStream.range(0, 10)
