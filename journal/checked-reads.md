@@ -99,3 +99,32 @@ Nine nodes and the driver on 32 cores. The first rows are three reads, a write a
 
 The blocking wave misses its aim of 15 ms. Its median is about 5 ms at 30,000 a second too, so load is not the cause. It was 1.9 ms in the trial above, which had no TLS, a twentieth of the
 devices, and followers that still applied on their loop. Which of those matters was not measured. A shorter trip would also let the hottest ID keep up.
+
+## Light loads from many clients
+
+A client's only open transaction began with a current read, which costs a round of the log. Forty clients that each make 190 transactions a second are usually in that state, so the log never kept its beat.
+A client now begins with stale reads for up to a second after two of its transactions overlapped. A lone caller is served as before. Each figure is one run, with 40 brokers and TLS.
+
+| | before | after |
+| --- | --- | --- |
+| 7,500 a second on three cores a node: cores of all nine; p99, ms | 6.9; 16 | 4.4; 11 |
+| 60,000 a second on 32 cores: p99, ms. The first run had a busier host | 26 | 15 |
+| 120,000 a second | Falls behind | Falls behind |
+
+With [a thread for each core](thread-per-core.md) the first row was 4.6 cores. **The aims of 2.5 cores and of 120,000 a second are missed.** A follower pays about 60 µs for a read that wakes it.
+Gathering light clients on one follower might save a core, but needs a rule for spreading them again, and was not built.
+
+At 120,000 a second with no hot IDs, the machine has 22 to 25 cores busy. A trial build, which is not in this history, tried the following on a host of changing speed.
+
+| tried | result |
+| --- | --- |
+| A blocked caller does not wake a napping event thread | No difference |
+| Event threads pass at most every 0.3 ms; 0.7 ms | Up to two cores fewer, and no better p99 |
+| Five event threads, not 16, and two workers a node | p99 of 15 to 43 ms in each second, against 39 to 2,000. That run had by far the quietest host |
+| The same with hot IDs | Still falls behind |
+
+A third of the client's samples are in the kernel, switching and waking threads, and the rest are spread thinly. So only fewer trips would halve the cost.
+The hottest ID gets 700 transactions a second. Each holder needs a round of the log and two trips, and its queue then fills the driver's limit on open calls.
+Showing a holder the last one's write before it commits would save the round, but an attempt is promised committed rows.
+
+Functions that write nothing also joined that queue, once one of their runs had written. Such a commit now clears the mark. That has a test, but its only timing was on an overloaded host, at 43,000 a second, and says nothing.

@@ -60,3 +60,15 @@ With a young generation of 3.5 GB and no collection at all, p99 at 300,000 was s
 In a profile of the lock manager flat out, making the entry took 1.4% of the samples, and all that follows its commit 2.2%. Encrypting and sending it took 7%, which a shared ring would not save.
 The entry is 28% of that node's garbage and 42% of a follower's, but young collections do not set p99. So the heap, its estimates and the tables' share are as they were.
 A full collection of about 100 ms still came in two of three clusters with the usual heap that were overloaded just after loading. That is the likely cause of the gaps of 94 and 111 ms in [beats.md](beats.md).
+
+## Priorities and pinning
+
+Three runs of 64 s changed the nodes' scheduling from outside, every two seconds. The host withheld the cores for 67 to 227 s in each, so these are hints, and nothing was built. The figures are the median second's p99, in ms.
+
+| offered a second | as it is | compilers and RocksDB at idle priority | the loop and each worker pinned to a core | both |
+| --- | --- | --- | --- | --- |
+| 300,000 | 40 | 36 | 25 | 26 |
+| 330,000 | 67 | 39 | 38 | 32 |
+| 370,000 | 58 | 54 | 65 | 21 |
+
+The driver's event threads, on five cores, waited for a core for over a third as long as they ran. So part of the tail may be the driver's.
