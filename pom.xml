@@ -13,9 +13,12 @@
     <module>client</module>
     <module>registry</module>
     <module>raft</module>
-    <module>core</module>
+    <module>ports</module>
+    <module>storage</module>
+    <module>cluster</module>
+    <module>transactions</module>
+    <module>node</module>
     <module>server</module>
-    <module>command</module>
     <module>testing/checker</module>
     <module>testing/workload</module>
     <module>testing/simulation</module>
@@ -92,17 +95,32 @@
       </dependency>
       <dependency>
         <groupId>io.twinlog</groupId>
-        <artifactId>twinlog-core</artifactId>
+        <artifactId>twinlog-ports</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.twinlog</groupId>
+        <artifactId>twinlog-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.twinlog</groupId>
+        <artifactId>twinlog-cluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.twinlog</groupId>
+        <artifactId>twinlog-transactions</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.twinlog</groupId>
+        <artifactId>twinlog-node</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>io.twinlog</groupId>
         <artifactId>twinlog-server</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.twinlog</groupId>
-        <artifactId>twinlog-command</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -256,7 +274,7 @@
             <doclint>all,-missing</doclint>
             <quiet>true</quiet>
             <detectOfflineLinks>false</detectOfflineLinks>
-            <excludePackageNames>io.twinlog.client.core:io.twinlog.client.socket:io.twinlog.protocol.wire</excludePackageNames>
+            <excludePackageNames>io.twinlog.client.internal:io.twinlog.client.socket:io.twinlog.protocol.wire</excludePackageNames>
           </configuration>
           <executions>
             <execution>

@@ -24,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>io.twinlog</groupId>
-      <artifactId>twinlog-core</artifactId>
+      <artifactId>twinlog-node</artifactId>
     </dependency>
     <!-- An application gets these inside the jar, under other names. -->
     <dependency>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.twinlog</groupId>
-      <artifactId>twinlog-core</artifactId>
+      <artifactId>twinlog-node</artifactId>
     </dependency>
     <dependency>
       <groupId>io.twinlog</groupId>

@@ -109,14 +109,54 @@
       <destName>twinlog-raft-${project.version}.jar</destName>
     </file>
     <file>
-      <source>${project.basedir}/../core/pom.xml</source>
-      <outputDirectory>maven/io/twinlog/twinlog-core/${project.version}</outputDirectory>
-      <destName>twinlog-core-${project.version}.pom</destName>
+      <source>${project.basedir}/../ports/pom.xml</source>
+      <outputDirectory>maven/io/twinlog/twinlog-ports/${project.version}</outputDirectory>
+      <destName>twinlog-ports-${project.version}.pom</destName>
     </file>
     <file>
-      <source>${project.basedir}/../core/target/twinlog-core-${project.version}.jar</source>
-      <outputDirectory>maven/io/twinlog/twinlog-core/${project.version}</outputDirectory>
-      <destName>twinlog-core-${project.version}.jar</destName>
+      <source>${project.basedir}/../ports/target/twinlog-ports-${project.version}.jar</source>
+      <outputDirectory>maven/io/twinlog/twinlog-ports/${project.version}</outputDirectory>
+      <destName>twinlog-ports-${project.version}.jar</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../storage/pom.xml</source>
+      <outputDirectory>maven/io/twinlog/twinlog-storage/${project.version}</outputDirectory>
+      <destName>twinlog-storage-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../storage/target/twinlog-storage-${project.version}.jar</source>
+      <outputDirectory>maven/io/twinlog/twinlog-storage/${project.version}</outputDirectory>
+      <destName>twinlog-storage-${project.version}.jar</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../cluster/pom.xml</source>
+      <outputDirectory>maven/io/twinlog/twinlog-cluster/${project.version}</outputDirectory>
+      <destName>twinlog-cluster-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../cluster/target/twinlog-cluster-${project.version}.jar</source>
+      <outputDirectory>maven/io/twinlog/twinlog-cluster/${project.version}</outputDirectory>
+      <destName>twinlog-cluster-${project.version}.jar</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../transactions/pom.xml</source>
+      <outputDirectory>maven/io/twinlog/twinlog-transactions/${project.version}</outputDirectory>
+      <destName>twinlog-transactions-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../transactions/target/twinlog-transactions-${project.version}.jar</source>
+      <outputDirectory>maven/io/twinlog/twinlog-transactions/${project.version}</outputDirectory>
+      <destName>twinlog-transactions-${project.version}.jar</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../node/pom.xml</source>
+      <outputDirectory>maven/io/twinlog/twinlog-node/${project.version}</outputDirectory>
+      <destName>twinlog-node-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../node/target/twinlog-node-${project.version}.jar</source>
+      <outputDirectory>maven/io/twinlog/twinlog-node/${project.version}</outputDirectory>
+      <destName>twinlog-node-${project.version}.jar</destName>
     </file>
     <file>
       <source>${project.basedir}/../server/pom.xml</source>

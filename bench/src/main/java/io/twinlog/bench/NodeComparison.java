@@ -4,7 +4,7 @@ import io.twinlog.bench.load.Findings;
 import io.twinlog.client.Options;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
-import io.twinlog.core.integrity.VerifyReport;
+import io.twinlog.node.integrity.VerifyReport;
 import io.twinlog.server.admin.Operator;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;

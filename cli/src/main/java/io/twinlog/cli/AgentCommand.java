@@ -6,7 +6,7 @@ import io.twinlog.broker.Broker;
 import io.twinlog.broker.BrokerTables;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.socket.Addresses;
-import io.twinlog.command.ClientOptions;
+import io.twinlog.launcher.command.ClientOptions;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Limits;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.client.Row;
 import io.twinlog.client.Twinlog;
-import io.twinlog.command.ClientOptions;
+import io.twinlog.launcher.command.ClientOptions;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Table;

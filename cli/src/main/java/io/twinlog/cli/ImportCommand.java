@@ -1,7 +1,7 @@
 package io.twinlog.cli;
 
 import io.twinlog.client.Twinlog;
-import io.twinlog.command.Progress;
+import io.twinlog.launcher.command.Progress;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Storage;

@@ -16,7 +16,7 @@ import io.twinlog.client.Result;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
-import io.twinlog.command.Progress;
+import io.twinlog.launcher.command.Progress;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.server.json.Records;
 import java.io.BufferedInputStream;

@@ -1,7 +1,7 @@
 package io.twinlog.cli;
 
 import io.twinlog.client.Twinlog;
-import io.twinlog.command.Progress;
+import io.twinlog.launcher.command.Progress;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.Table;
 import io.twinlog.server.json.ResultWriter;

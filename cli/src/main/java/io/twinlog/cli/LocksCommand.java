@@ -1,7 +1,7 @@
 package io.twinlog.cli;
 
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.engine.EngineStatus;
+import io.twinlog.node.replica.EngineStatus;
 import io.twinlog.server.admin.AdminActions;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.json.Records;

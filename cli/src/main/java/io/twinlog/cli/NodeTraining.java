@@ -3,7 +3,7 @@ package io.twinlog.cli;
 import io.twinlog.launcher.LocalSecurity;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
-import io.twinlog.server.rehearsal.Rehearsal;
+import io.twinlog.server.warmup.Rehearsal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

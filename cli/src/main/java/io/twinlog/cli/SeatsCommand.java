@@ -2,10 +2,10 @@ package io.twinlog.cli;
 
 import io.twinlog.cli.operate.CredentialsCommand;
 import io.twinlog.client.Twinlog;
-import io.twinlog.command.EpochAboveOption;
-import io.twinlog.command.Progress;
-import io.twinlog.core.cluster.Seat;
+import io.twinlog.cluster.Seat;
 import io.twinlog.launcher.Waiting;
+import io.twinlog.launcher.command.EpochAboveOption;
+import io.twinlog.launcher.command.Progress;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.server.admin.AdminActions;
 import io.twinlog.server.admin.NodeStatus;

@@ -1,10 +1,10 @@
 package io.twinlog.cli;
 
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.cluster.ClusterStatus;
-import io.twinlog.core.cluster.FeatureStatus;
-import io.twinlog.core.cluster.LinkStatus;
-import io.twinlog.core.integrity.IntegrityStatus;
+import io.twinlog.cluster.ClusterStatus;
+import io.twinlog.cluster.FeatureStatus;
+import io.twinlog.cluster.LinkStatus;
+import io.twinlog.node.integrity.IntegrityStatus;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.json.Json;

@@ -1,7 +1,7 @@
 package io.twinlog.cli;
 
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.integrity.VerifyReport;
+import io.twinlog.node.integrity.VerifyReport;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;

@@ -1,7 +1,7 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Call;
-import io.twinlog.client.core.OpenTransactions;
+import io.twinlog.client.internal.Call;
+import io.twinlog.client.internal.OpenTransactions;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import java.util.Optional;

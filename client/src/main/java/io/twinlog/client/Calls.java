@@ -1,10 +1,10 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Call;
-import io.twinlog.client.core.ClientCore;
-import io.twinlog.client.core.Names;
-import io.twinlog.client.core.Statement;
-import io.twinlog.client.core.Timing;
+import io.twinlog.client.internal.Call;
+import io.twinlog.client.internal.ClientCore;
+import io.twinlog.client.internal.Names;
+import io.twinlog.client.internal.Statement;
+import io.twinlog.client.internal.Timing;
 import io.twinlog.client.port.Driver;
 import io.twinlog.client.port.Warmable;
 import io.twinlog.protocol.Command;

@@ -1,10 +1,10 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Catalog;
-import io.twinlog.client.core.ClientCore;
-import io.twinlog.client.core.OpenTransactions;
-import io.twinlog.client.core.Settings;
-import io.twinlog.client.core.Timing;
+import io.twinlog.client.internal.Catalog;
+import io.twinlog.client.internal.ClientCore;
+import io.twinlog.client.internal.OpenTransactions;
+import io.twinlog.client.internal.Settings;
+import io.twinlog.client.internal.Timing;
 import io.twinlog.client.port.Driver;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;

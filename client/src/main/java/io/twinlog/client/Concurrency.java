@@ -1,6 +1,6 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Timing;
+import io.twinlog.client.internal.Timing;
 
 /** Tells a client with many callers from one with a single caller, also while only one of the many is at work. Safe on any thread. */
 final class Concurrency {

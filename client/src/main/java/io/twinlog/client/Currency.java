@@ -1,6 +1,6 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Timing;
+import io.twinlog.client.internal.Timing;
 import io.twinlog.protocol.Version;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,7 +1,7 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Call;
-import io.twinlog.client.core.Names;
+import io.twinlog.client.internal.Call;
+import io.twinlog.client.internal.Names;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.KeptResults;

@@ -1,8 +1,8 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Alarm;
-import io.twinlog.client.core.ClientCore;
-import io.twinlog.client.core.Timing;
+import io.twinlog.client.internal.Alarm;
+import io.twinlog.client.internal.ClientCore;
+import io.twinlog.client.internal.Timing;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.LeaseId;

@@ -1,8 +1,8 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Call;
-import io.twinlog.client.core.Statement;
-import io.twinlog.client.core.Timing;
+import io.twinlog.client.internal.Call;
+import io.twinlog.client.internal.Statement;
+import io.twinlog.client.internal.Timing;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Command.Ending;
 import io.twinlog.protocol.ErrorCode;

@@ -1,6 +1,6 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Call;
+import io.twinlog.client.internal.Call;
 
 /**
  * Lets only as many of a client's long transactions hold locks at a time as the lock manager has room for. With more, most

@@ -1,7 +1,7 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.ClientCore;
-import io.twinlog.client.core.Timing;
+import io.twinlog.client.internal.ClientCore;
+import io.twinlog.client.internal.Timing;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;

@@ -1,8 +1,8 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Call;
-import io.twinlog.client.core.Holdings;
-import io.twinlog.client.core.Settings;
+import io.twinlog.client.internal.Call;
+import io.twinlog.client.internal.Holdings;
+import io.twinlog.client.internal.Settings;
 import io.twinlog.client.port.Driver;
 import io.twinlog.client.socket.Addresses;
 import io.twinlog.client.socket.SocketDriver;

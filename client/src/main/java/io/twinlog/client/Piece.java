@@ -1,6 +1,6 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Statement;
+import io.twinlog.client.internal.Statement;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.program.Step;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.twinlog.client;
 
 import static io.twinlog.client.Columns.with;
 
-import io.twinlog.client.core.Catalog;
+import io.twinlog.client.internal.Catalog;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;

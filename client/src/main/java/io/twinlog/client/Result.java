@@ -1,7 +1,7 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Names;
-import io.twinlog.client.core.Statement;
+import io.twinlog.client.internal.Names;
+import io.twinlog.client.internal.Statement;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Fingerprint;
 import io.twinlog.protocol.KeptResults;

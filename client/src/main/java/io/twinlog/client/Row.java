@@ -1,6 +1,6 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Names;
+import io.twinlog.client.internal.Names;
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;

@@ -1,6 +1,6 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Call;
+import io.twinlog.client.internal.Call;
 import io.twinlog.client.port.Driver;
 import java.util.LinkedHashMap;
 import java.util.List;

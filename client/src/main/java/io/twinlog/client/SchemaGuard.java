@@ -1,7 +1,7 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Call;
-import io.twinlog.client.core.Statement;
+import io.twinlog.client.internal.Call;
+import io.twinlog.client.internal.Statement;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ColumnType;

@@ -1,6 +1,6 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.ClientCore;
+import io.twinlog.client.internal.ClientCore;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Call;
-import io.twinlog.client.core.Timing;
+import io.twinlog.client.internal.Call;
+import io.twinlog.client.internal.Timing;
 import io.twinlog.protocol.Limits;
 import java.util.Comparator;
 import java.util.PriorityQueue;

@@ -1,6 +1,6 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.ClientCore;
+import io.twinlog.client.internal.ClientCore;
 import io.twinlog.client.socket.Addresses;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Limits;

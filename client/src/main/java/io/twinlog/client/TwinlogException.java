@@ -1,6 +1,6 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.ClientCore;
+import io.twinlog.client.internal.ClientCore;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Outcome;

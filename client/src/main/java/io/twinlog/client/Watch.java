@@ -1,8 +1,8 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Decoding;
-import io.twinlog.client.core.Names;
-import io.twinlog.client.core.Subscription;
+import io.twinlog.client.internal.Decoding;
+import io.twinlog.client.internal.Names;
+import io.twinlog.client.internal.Subscription;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;

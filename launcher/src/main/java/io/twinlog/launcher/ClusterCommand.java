@@ -1,6 +1,6 @@
 package io.twinlog.launcher;
 
-import io.twinlog.core.cluster.Seat;
+import io.twinlog.cluster.Seat;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;

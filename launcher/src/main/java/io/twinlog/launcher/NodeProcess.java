@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's folder, and its process, which this program or an earlier one may have started. */
 final class NodeProcess {
-    private static final String MAIN_CLASS = "io.twinlog.command.ServerMain";
+    private static final String MAIN_CLASS = "io.twinlog.launcher.command.ServerMain";
     private static final int EXCERPT_LINES = 8;
 
     private final Path folder;

@@ -15,7 +15,7 @@ import io.twinlog.bench.shapes.ShapeResults;
 import io.twinlog.bench.shapes.ShapeSeries;
 import io.twinlog.bench.wave.Wave;
 import io.twinlog.bench.wave.WaveOptions;
-import io.twinlog.command.ClientOptions;
+import io.twinlog.launcher.command.ClientOptions;
 import java.io.PrintStream;
 import java.util.function.Consumer;
 import java.util.function.Function;

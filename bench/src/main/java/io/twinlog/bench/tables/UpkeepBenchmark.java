@@ -1,14 +1,14 @@
 package io.twinlog.bench.tables;
 
-import io.twinlog.core.memory.MemoryStore;
-import io.twinlog.core.memory.MemoryTable;
-import io.twinlog.core.memory.RowKey;
-import io.twinlog.core.memory.TableAccess;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Values;
+import io.twinlog.storage.memory.MemoryStore;
+import io.twinlog.storage.memory.MemoryTable;
+import io.twinlog.storage.memory.RowKey;
+import io.twinlog.storage.memory.TableAccess;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.BitSet;

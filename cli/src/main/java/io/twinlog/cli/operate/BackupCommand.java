@@ -2,8 +2,8 @@ package io.twinlog.cli.operate;
 
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
-import io.twinlog.command.ClientOptions;
-import io.twinlog.command.Progress;
+import io.twinlog.launcher.command.ClientOptions;
+import io.twinlog.launcher.command.Progress;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
 import io.twinlog.server.admin.BackupSource;

@@ -1,6 +1,6 @@
 package io.twinlog.cli.operate;
 
-import io.twinlog.core.cluster.Seat;
+import io.twinlog.cluster.Seat;
 import io.twinlog.server.security.Certificates;
 import io.twinlog.server.transport.Address;
 import java.io.IOException;

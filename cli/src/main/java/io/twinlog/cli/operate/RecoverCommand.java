@@ -1,6 +1,6 @@
 package io.twinlog.cli.operate;
 
-import io.twinlog.command.EpochAboveOption;
+import io.twinlog.launcher.command.EpochAboveOption;
 import io.twinlog.server.storage.Restore;
 import java.io.IOException;
 import java.nio.file.Path;

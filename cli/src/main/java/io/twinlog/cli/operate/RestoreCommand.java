@@ -1,7 +1,7 @@
 package io.twinlog.cli.operate;
 
-import io.twinlog.command.EpochAboveOption;
-import io.twinlog.command.Progress;
+import io.twinlog.launcher.command.EpochAboveOption;
+import io.twinlog.launcher.command.Progress;
 import io.twinlog.server.security.CredentialRows;
 import io.twinlog.server.storage.Restore;
 import java.io.IOException;

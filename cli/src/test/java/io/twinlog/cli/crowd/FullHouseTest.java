@@ -2,7 +2,6 @@ package io.twinlog.cli.crowd;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.callers.Budget;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Limits;
@@ -11,6 +10,7 @@ import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.runtime.MemoryBudget;
+import io.twinlog.transactions.admission.Budget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;

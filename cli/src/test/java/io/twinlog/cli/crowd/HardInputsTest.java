@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.cluster.ClusterStatus;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.runtime.MemoryBudget;

@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.cluster.Seat;
+import io.twinlog.cluster.Seat;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;

@@ -3,7 +3,7 @@ package io.twinlog.cli.operate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.cluster.Seat;
+import io.twinlog.cluster.Seat;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;

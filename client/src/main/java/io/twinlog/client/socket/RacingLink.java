@@ -1,6 +1,6 @@
 package io.twinlog.client.socket;
 
-import io.twinlog.client.core.Timing;
+import io.twinlog.client.internal.Timing;
 import io.twinlog.client.port.Driver;
 import io.twinlog.client.port.Link;
 import io.twinlog.protocol.Reply;

@@ -1,9 +1,8 @@
 package io.twinlog.server.admin;
 
-import io.twinlog.core.callers.ClientConnection;
-import io.twinlog.core.cluster.ClusterStatus;
-import io.twinlog.core.node.AdminHandler;
-import io.twinlog.core.port.Store;
+import io.twinlog.cluster.ClusterStatus;
+import io.twinlog.node.AdminHandler;
+import io.twinlog.ports.Store;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -11,6 +10,7 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.server.json.Input;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.storage.RocksStore;
+import io.twinlog.transactions.admission.ClientConnection;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.LinkedHashSet;

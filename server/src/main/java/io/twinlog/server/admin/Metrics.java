@@ -10,9 +10,9 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPoin
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import io.twinlog.core.cluster.ClusterStatus;
-import io.twinlog.core.cluster.FeatureStatus;
-import io.twinlog.core.integrity.IntegrityStatus;
+import io.twinlog.cluster.ClusterStatus;
+import io.twinlog.cluster.FeatureStatus;
+import io.twinlog.node.integrity.IntegrityStatus;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;

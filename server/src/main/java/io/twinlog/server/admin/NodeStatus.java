@@ -1,16 +1,16 @@
 package io.twinlog.server.admin;
 
-import io.twinlog.core.callers.Budget;
-import io.twinlog.core.cluster.ClusterStatus;
-import io.twinlog.core.cluster.FeatureStatus;
-import io.twinlog.core.cluster.LinkStatus;
-import io.twinlog.core.commit.Counters;
-import io.twinlog.core.commit.Latencies;
-import io.twinlog.core.engine.EngineStatus;
-import io.twinlog.core.integrity.IntegrityStatus;
-import io.twinlog.core.manager.TimeKeeper;
-import io.twinlog.core.node.Node;
+import io.twinlog.cluster.ClusterStatus;
+import io.twinlog.cluster.FeatureStatus;
+import io.twinlog.cluster.LinkStatus;
+import io.twinlog.node.Node;
+import io.twinlog.node.integrity.IntegrityStatus;
+import io.twinlog.node.leader.TimeKeeper;
+import io.twinlog.node.replica.EngineStatus;
 import io.twinlog.server.security.CredentialReader;
+import io.twinlog.transactions.admission.Budget;
+import io.twinlog.transactions.commit.Counters;
+import io.twinlog.transactions.commit.Latencies;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;

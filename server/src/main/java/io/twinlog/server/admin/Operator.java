@@ -1,10 +1,10 @@
 package io.twinlog.server.admin;
 
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.cluster.ClusterStatus.SeatStatus;
-import io.twinlog.core.cluster.Seat;
-import io.twinlog.core.integrity.VerifyReport;
-import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.cluster.ClusterStatus.SeatStatus;
+import io.twinlog.cluster.Seat;
+import io.twinlog.node.integrity.VerifyReport;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.admin.AdminActions.Leases;

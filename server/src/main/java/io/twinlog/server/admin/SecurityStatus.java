@@ -1,6 +1,6 @@
 package io.twinlog.server.admin;
 
-import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.cluster.ClusterStatus;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

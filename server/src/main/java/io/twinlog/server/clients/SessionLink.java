@@ -1,10 +1,10 @@
 package io.twinlog.server.clients;
 
 import io.netty.channel.EventLoop;
-import io.twinlog.core.port.Authenticator;
-import io.twinlog.core.port.Outlet;
-import io.twinlog.core.worker.Session;
-import io.twinlog.core.worker.Worker;
+import io.twinlog.node.sessions.Session;
+import io.twinlog.node.sessions.Worker;
+import io.twinlog.ports.Authenticator;
+import io.twinlog.ports.Outlet;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.server.transport.BatchingLink;

@@ -1,7 +1,7 @@
 package io.twinlog.server.clients;
 
-import io.twinlog.client.core.ChangeRoom;
-import io.twinlog.core.callers.Pool;
+import io.twinlog.client.internal.ChangeRoom;
+import io.twinlog.transactions.admission.Pool;
 import java.util.concurrent.TimeUnit;
 
 /** Counts the changes that watchers have yet to read in a pool of the node's budget. The rest stay in the log. */

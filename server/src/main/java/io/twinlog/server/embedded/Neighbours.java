@@ -1,7 +1,7 @@
 package io.twinlog.server.embedded;
 
-import io.twinlog.core.cluster.ClusterStatus.Contact;
-import io.twinlog.core.cluster.ClusterStatus.SeatStatus;
+import io.twinlog.cluster.ClusterStatus.Contact;
+import io.twinlog.cluster.ClusterStatus.SeatStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -2,9 +2,9 @@ package io.twinlog.server.http;
 
 import io.netty.channel.EventLoop;
 import io.twinlog.client.Twinlog;
-import io.twinlog.client.core.Holdings;
-import io.twinlog.core.port.Access;
-import io.twinlog.core.port.Authenticator;
+import io.twinlog.client.internal.Holdings;
+import io.twinlog.ports.Access;
+import io.twinlog.ports.Authenticator;
 import io.twinlog.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.HashSet;

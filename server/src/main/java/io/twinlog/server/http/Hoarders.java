@@ -1,7 +1,7 @@
 package io.twinlog.server.http;
 
 import io.netty.channel.Channel;
-import io.twinlog.core.callers.Budget;
+import io.twinlog.transactions.admission.Budget;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -6,9 +6,9 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.Future;
-import io.twinlog.core.callers.Allowance;
-import io.twinlog.core.callers.Budget;
 import io.twinlog.server.transport.ReadSizes;
+import io.twinlog.transactions.admission.Allowance;
+import io.twinlog.transactions.admission.Budget;
 import java.util.concurrent.TimeUnit;
 
 /** One thread's connections and clients. A request is read, sent to the cluster and answered on that one thread. */

@@ -1,6 +1,6 @@
 package io.twinlog.server.http;
 
-import io.twinlog.core.callers.Line;
+import io.twinlog.transactions.admission.Line;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;

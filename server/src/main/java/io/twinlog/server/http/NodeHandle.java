@@ -1,9 +1,9 @@
 package io.twinlog.server.http;
 
 import io.netty.handler.ssl.SslContext;
-import io.twinlog.core.node.Node;
-import io.twinlog.core.port.Authenticator;
-import io.twinlog.core.worker.Workplace;
+import io.twinlog.node.Node;
+import io.twinlog.node.sessions.Workplace;
+import io.twinlog.ports.Authenticator;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.clients.OwnClients;
 import java.util.concurrent.CompletableFuture;

@@ -7,7 +7,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.twinlog.core.callers.Pool;
+import io.twinlog.transactions.admission.Pool;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

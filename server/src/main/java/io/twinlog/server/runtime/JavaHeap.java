@@ -2,8 +2,8 @@ package io.twinlog.server.runtime;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.ThreadMXBean;
-import io.twinlog.core.port.HeapGauge;
-import io.twinlog.core.port.NodeLog;
+import io.twinlog.ports.HeapGauge;
+import io.twinlog.ports.NodeLog;
 import java.lang.management.ManagementFactory;
 import javax.management.JMException;
 import javax.management.ObjectName;

@@ -4,10 +4,10 @@ import io.netty.channel.EventLoop;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.cluster.roles.Cluster;
-import io.twinlog.core.transactions.CredentialHolders;
+import io.twinlog.cluster.roles.Cluster;
 import io.twinlog.server.clients.OwnClients;
 import io.twinlog.server.transport.Destinations;
+import io.twinlog.transactions.execute.CredentialHolders;
 import java.util.concurrent.CompletableFuture;
 
 /** The seats, and the replicas and former seats that must confirm a revocation. No connection is passed on to anything else. */

@@ -1,7 +1,7 @@
 package io.twinlog.server.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.twinlog.core.offheap.AddressSpace;
+import io.twinlog.storage.offheap.AddressSpace;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Locale;

@@ -1,7 +1,7 @@
 package io.twinlog.server.runtime;
 
-import io.twinlog.core.port.Store;
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.ports.Store;
+import io.twinlog.ports.WriteBatch;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;

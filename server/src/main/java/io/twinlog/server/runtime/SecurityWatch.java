@@ -1,6 +1,6 @@
 package io.twinlog.server.runtime;
 
-import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.cluster.ClusterStatus;
 import io.twinlog.server.admin.SecurityStatus;
 import io.twinlog.server.http.NodeHandle;
 import io.twinlog.server.security.RootHashes;

@@ -1,6 +1,6 @@
 package io.twinlog.server.runtime;
 
-import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.server.security.RootHashes;
 import io.twinlog.server.security.Tls;
 import java.net.InetSocketAddress;

@@ -1,10 +1,10 @@
 package io.twinlog.server.runtime;
 
-import io.twinlog.core.cluster.ClusterSettings;
-import io.twinlog.core.cluster.EpochBound;
-import io.twinlog.core.cluster.Seat;
-import io.twinlog.core.port.FeatureLevel;
-import io.twinlog.core.port.Threads;
+import io.twinlog.cluster.ClusterSettings;
+import io.twinlog.cluster.EpochBound;
+import io.twinlog.cluster.Seat;
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.Threads;
 import io.twinlog.server.security.RootHashes;
 import io.twinlog.server.security.Tls;
 import io.twinlog.server.transport.Address;

@@ -1,8 +1,8 @@
 package io.twinlog.server.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.twinlog.core.port.Clock;
-import io.twinlog.core.port.Uptime;
+import io.twinlog.ports.Clock;
+import io.twinlog.ports.Uptime;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;

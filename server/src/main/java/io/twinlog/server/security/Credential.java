@@ -1,10 +1,10 @@
 package io.twinlog.server.security;
 
-import io.twinlog.core.state.CredentialChanges;
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.TableDefinition;
+import io.twinlog.transactions.state.CredentialChanges;
 import java.util.List;
 import java.util.regex.Pattern;
 

@@ -1,13 +1,11 @@
 package io.twinlog.server.security;
 
-import io.twinlog.core.cluster.Seat;
-import io.twinlog.core.node.HolderRecord;
-import io.twinlog.core.node.Node;
-import io.twinlog.core.port.Clock;
-import io.twinlog.core.state.CredentialChanges;
-import io.twinlog.core.state.MemoryState;
-import io.twinlog.core.worker.LocalCaller;
-import io.twinlog.core.worker.Worker;
+import io.twinlog.cluster.Seat;
+import io.twinlog.node.HolderRecord;
+import io.twinlog.node.Node;
+import io.twinlog.node.sessions.LocalCaller;
+import io.twinlog.node.sessions.Worker;
+import io.twinlog.ports.Clock;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Keys;
@@ -21,6 +19,8 @@ import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
+import io.twinlog.transactions.state.CredentialChanges;
+import io.twinlog.transactions.state.MemoryState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

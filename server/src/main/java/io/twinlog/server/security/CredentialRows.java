@@ -1,9 +1,9 @@
 package io.twinlog.server.security;
 
-import io.twinlog.core.state.CredentialHold;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Value;
+import io.twinlog.transactions.state.CredentialHold;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.twinlog.server.security;
 
-import io.twinlog.core.port.Access;
-import io.twinlog.core.port.Authenticator;
-import io.twinlog.core.port.Caps;
+import io.twinlog.ports.Access;
+import io.twinlog.ports.Authenticator;
+import io.twinlog.ports.Caps;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Version;
 import java.util.Comparator;

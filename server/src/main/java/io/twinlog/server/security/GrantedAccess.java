@@ -1,7 +1,7 @@
 package io.twinlog.server.security;
 
-import io.twinlog.core.port.Access;
-import io.twinlog.core.port.Caps;
+import io.twinlog.ports.Access;
+import io.twinlog.ports.Caps;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;

@@ -1,6 +1,6 @@
 package io.twinlog.server.security;
 
-import io.twinlog.core.port.Caps;
+import io.twinlog.ports.Caps;
 import io.twinlog.protocol.Failure;
 import java.util.ArrayList;
 import java.util.HashMap;

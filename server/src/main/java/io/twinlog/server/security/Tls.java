@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.ports.FeatureLevel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.Certificate;

@@ -1,6 +1,6 @@
 package io.twinlog.server.storage;
 
-import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.ports.FeatureLevel;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

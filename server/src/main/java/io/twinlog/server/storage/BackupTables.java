@@ -1,18 +1,18 @@
 package io.twinlog.server.storage;
 
-import io.twinlog.core.cluster.disk.RestoreMark;
-import io.twinlog.core.port.Store;
-import io.twinlog.core.port.StoreKeys;
-import io.twinlog.core.port.WriteBatch;
-import io.twinlog.core.state.CredentialHold;
-import io.twinlog.core.state.DiskKeys;
-import io.twinlog.core.state.StoredState;
-import io.twinlog.core.state.TableRef;
+import io.twinlog.cluster.disklog.RestoreMark;
+import io.twinlog.ports.Store;
+import io.twinlog.ports.StoreKeys;
+import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Redaction;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
+import io.twinlog.transactions.state.CredentialHold;
+import io.twinlog.transactions.state.DiskKeys;
+import io.twinlog.transactions.state.StoredState;
+import io.twinlog.transactions.state.TableRef;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

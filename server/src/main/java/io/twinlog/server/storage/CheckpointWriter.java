@@ -1,7 +1,7 @@
 package io.twinlog.server.storage;
 
-import io.twinlog.core.port.Store;
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.ports.Store;
+import io.twinlog.ports.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.twinlog.server.storage;
 
-import io.twinlog.core.port.Store;
-import io.twinlog.core.port.StoreKeys;
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.ports.Store;
+import io.twinlog.ports.StoreKeys;
+import io.twinlog.ports.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

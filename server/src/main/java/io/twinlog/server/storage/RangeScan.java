@@ -1,7 +1,7 @@
 package io.twinlog.server.storage;
 
-import io.twinlog.core.port.Store;
-import io.twinlog.core.port.Store.Page;
+import io.twinlog.ports.Store;
+import io.twinlog.ports.Store.Page;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.StoredRow;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.twinlog.server.storage;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.twinlog.core.port.StoreKeys;
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.ports.StoreKeys;
+import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.twinlog.server.storage;
 
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.twinlog.server.storage;
 
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.StoredRow;
 import java.io.IOException;

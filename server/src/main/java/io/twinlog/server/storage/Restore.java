@@ -1,9 +1,9 @@
 package io.twinlog.server.storage;
 
-import io.twinlog.core.cluster.Provenance;
-import io.twinlog.core.cluster.disk.RestoreMark;
-import io.twinlog.core.port.FeatureLevel;
-import io.twinlog.core.state.Disputes;
+import io.twinlog.cluster.Provenance;
+import io.twinlog.cluster.disklog.RestoreMark;
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.transactions.state.Disputes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

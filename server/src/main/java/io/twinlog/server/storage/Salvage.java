@@ -1,7 +1,7 @@
 package io.twinlog.server.storage;
 
-import io.twinlog.core.cluster.disk.RestoreMark;
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.cluster.disklog.RestoreMark;
+import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.StoredRow;
 import java.io.IOException;
 import java.nio.file.Path;

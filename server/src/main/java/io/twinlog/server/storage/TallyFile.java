@@ -1,6 +1,6 @@
 package io.twinlog.server.storage;
 
-import io.twinlog.core.port.TallyStore;
+import io.twinlog.ports.TallyStore;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;

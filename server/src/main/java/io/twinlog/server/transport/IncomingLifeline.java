@@ -7,7 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.twinlog.core.port.LifelineEnd;
+import io.twinlog.ports.LifelineEnd;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.wire.Wire;
 

@@ -3,7 +3,7 @@ package io.twinlog.server.transport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
-import io.twinlog.core.port.NodeLog;
+import io.twinlog.ports.NodeLog;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,6 @@
 package io.twinlog.server.transport;
 
-import io.twinlog.core.port.Lane;
+import io.twinlog.ports.Lane;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.wire.Wire;

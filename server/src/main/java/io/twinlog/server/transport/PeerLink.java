@@ -1,8 +1,8 @@
 package io.twinlog.server.transport;
 
 import io.netty.channel.EventLoop;
-import io.twinlog.core.port.Lane;
-import io.twinlog.core.port.PeerNetwork;
+import io.twinlog.ports.Lane;
+import io.twinlog.ports.PeerNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;

@@ -6,7 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
-import io.twinlog.core.port.Lane;
+import io.twinlog.ports.Lane;
 import io.twinlog.server.security.Tls;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;

@@ -2,16 +2,16 @@ package io.twinlog.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.callers.Binding;
-import io.twinlog.core.callers.ClientConnection;
-import io.twinlog.core.cluster.ClusterStatus;
-import io.twinlog.core.cluster.LinkStatus;
-import io.twinlog.core.port.StoreKeys;
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.cluster.ClusterStatus;
+import io.twinlog.cluster.LinkStatus;
+import io.twinlog.ports.StoreKeys;
+import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
 import io.twinlog.server.storage.RocksStore;
 import io.twinlog.server.storage.StoreKind;
+import io.twinlog.transactions.admission.Binding;
+import io.twinlog.transactions.admission.ClientConnection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -9,9 +9,9 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.twinlog.bugs.KnownBug;
-import io.twinlog.core.callers.Permit;
-import io.twinlog.core.callers.Pool;
 import io.twinlog.protocol.Version;
+import io.twinlog.transactions.admission.Permit;
+import io.twinlog.transactions.admission.Pool;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 

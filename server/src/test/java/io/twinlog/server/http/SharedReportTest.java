@@ -6,7 +6,7 @@ import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
-import io.twinlog.core.port.Authenticator;
+import io.twinlog.ports.Authenticator;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;

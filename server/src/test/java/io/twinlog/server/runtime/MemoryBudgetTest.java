@@ -3,7 +3,7 @@ package io.twinlog.server.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.twinlog.core.offheap.AddressSpace;
+import io.twinlog.storage.offheap.AddressSpace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

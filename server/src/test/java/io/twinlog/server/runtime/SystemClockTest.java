@@ -2,7 +2,7 @@ package io.twinlog.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.port.Uptime;
+import io.twinlog.ports.Uptime;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
-import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.ports.FeatureLevel;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;

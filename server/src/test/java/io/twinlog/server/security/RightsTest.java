@@ -8,7 +8,7 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Terms;
-import io.twinlog.core.port.Access;
+import io.twinlog.ports.Access;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;

@@ -4,8 +4,8 @@ import static io.twinlog.server.storage.DrivenStore.bytes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.port.Store;
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.ports.Store;
+import io.twinlog.ports.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

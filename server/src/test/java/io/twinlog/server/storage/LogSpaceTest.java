@@ -3,7 +3,7 @@ package io.twinlog.server.storage;
 import static io.twinlog.server.storage.DrivenStore.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.ports.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package io.twinlog.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.port.Store;
-import io.twinlog.core.port.StoreKeys;
+import io.twinlog.ports.Store;
+import io.twinlog.ports.StoreKeys;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.StoredRow;
 import java.io.IOException;

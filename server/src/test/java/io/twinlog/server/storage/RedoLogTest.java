@@ -4,7 +4,7 @@ import static io.twinlog.server.storage.RedoLog.SECTOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.StoredRow;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,10 +3,10 @@ package io.twinlog.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.core.cluster.disk.RestoreMark;
-import io.twinlog.core.port.FeatureLevel;
-import io.twinlog.core.port.StoreKeys;
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.cluster.disklog.RestoreMark;
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.StoreKeys;
+import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.server.security.Credential;

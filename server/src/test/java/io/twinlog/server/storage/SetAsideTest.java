@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.core.cluster.disk.RestoreMark;
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.cluster.disklog.RestoreMark;
+import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.StoredRow;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,8 +3,8 @@ package io.twinlog.server.storage;
 import static io.twinlog.server.storage.DrivenStore.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.port.Store;
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.ports.Store;
+import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.StoredRow;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package io.twinlog.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import io.twinlog.core.port.Store;
+import io.twinlog.ports.Store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

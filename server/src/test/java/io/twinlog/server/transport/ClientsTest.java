@@ -3,7 +3,7 @@ package io.twinlog.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.twinlog.core.port.Authenticator;
+import io.twinlog.ports.Authenticator;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;

@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.OpenSslEngine;
 import io.twinlog.client.Authority;
-import io.twinlog.core.port.Authenticator;
+import io.twinlog.ports.Authenticator;
 import io.twinlog.protocol.Reply;
 import io.twinlog.server.security.Certificates;
 import io.twinlog.server.security.Tls;

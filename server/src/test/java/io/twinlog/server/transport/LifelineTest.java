@@ -1,12 +1,12 @@
 package io.twinlog.server.transport;
 
-import static io.twinlog.core.port.LifelineEnd.Close.ABRUPT;
-import static io.twinlog.core.port.LifelineEnd.Close.ORDERLY;
+import static io.twinlog.ports.LifelineEnd.Close.ABRUPT;
+import static io.twinlog.ports.LifelineEnd.Close.ORDERLY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.core.port.LifelineEnd;
-import io.twinlog.core.port.LifelineEnd.Close;
+import io.twinlog.ports.LifelineEnd;
+import io.twinlog.ports.LifelineEnd.Close;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;

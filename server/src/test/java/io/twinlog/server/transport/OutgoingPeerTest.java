@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.twinlog.core.port.Lane;
+import io.twinlog.ports.Lane;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.twinlog.bugs.KnownBug;
-import io.twinlog.core.port.Lane;
+import io.twinlog.ports.Lane;
 import io.twinlog.protocol.ByteSink;
 import java.io.DataInputStream;
 import java.io.IOException;

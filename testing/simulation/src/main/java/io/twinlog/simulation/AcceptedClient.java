@@ -1,9 +1,9 @@
 package io.twinlog.simulation;
 
-import io.twinlog.core.port.Access;
-import io.twinlog.core.port.Outlet;
-import io.twinlog.core.worker.Session;
-import io.twinlog.core.worker.Worker;
+import io.twinlog.node.sessions.Session;
+import io.twinlog.node.sessions.Worker;
+import io.twinlog.ports.Access;
+import io.twinlog.ports.Outlet;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.MalformedException;

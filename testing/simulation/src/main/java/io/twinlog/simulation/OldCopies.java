@@ -1,6 +1,6 @@
 package io.twinlog.simulation;
 
-import io.twinlog.core.node.NodeSettings;
+import io.twinlog.node.NodeSettings;
 import io.twinlog.simulation.world.Disk;
 
 /** Snapshots of a node's data folder. */

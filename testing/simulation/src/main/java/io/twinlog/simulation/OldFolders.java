@@ -1,9 +1,9 @@
 package io.twinlog.simulation;
 
-import io.twinlog.core.cluster.messages.RaftCodec;
-import io.twinlog.core.cluster.messages.Roster;
-import io.twinlog.core.port.FeatureLevel;
-import io.twinlog.core.port.StoreKeys;
+import io.twinlog.cluster.messages.RaftCodec;
+import io.twinlog.cluster.messages.Roster;
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.StoreKeys;
 import io.twinlog.protocol.ByteSource;
 import java.util.Arrays;
 import java.util.Objects;

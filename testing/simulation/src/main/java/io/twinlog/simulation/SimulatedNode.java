@@ -1,11 +1,11 @@
 package io.twinlog.simulation;
 
-import io.twinlog.core.cluster.Seat;
-import io.twinlog.core.node.Node;
-import io.twinlog.core.node.NodeSettings;
-import io.twinlog.core.port.HeapGauge;
-import io.twinlog.core.port.Ports;
-import io.twinlog.core.worker.Worker;
+import io.twinlog.cluster.Seat;
+import io.twinlog.node.Node;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.node.sessions.Worker;
+import io.twinlog.ports.HeapGauge;
+import io.twinlog.ports.Ports;
 import io.twinlog.simulation.world.Disk;
 import io.twinlog.simulation.world.DiskStore;
 import io.twinlog.simulation.world.Host;

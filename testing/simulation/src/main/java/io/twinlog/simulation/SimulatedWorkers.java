@@ -1,8 +1,8 @@
 package io.twinlog.simulation;
 
-import io.twinlog.core.node.Node;
-import io.twinlog.core.port.Threads;
-import io.twinlog.core.worker.Worker;
+import io.twinlog.node.Node;
+import io.twinlog.node.sessions.Worker;
+import io.twinlog.ports.Threads;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.Task;
 import java.util.ArrayList;

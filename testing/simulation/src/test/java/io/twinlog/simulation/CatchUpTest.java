@@ -9,12 +9,12 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.cluster.ClusterSettings;
-import io.twinlog.core.cluster.ClusterSettings.Sizes;
-import io.twinlog.core.manager.EngineSettings;
-import io.twinlog.core.node.NodeSettings;
-import io.twinlog.core.port.Coverage;
-import io.twinlog.core.port.Lane;
+import io.twinlog.cluster.ClusterSettings;
+import io.twinlog.cluster.ClusterSettings.Sizes;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.node.leader.EngineSettings;
+import io.twinlog.ports.Coverage;
+import io.twinlog.ports.Lane;
 import io.twinlog.simulation.world.Disk;
 import java.util.List;
 import org.junit.jupiter.api.Test;

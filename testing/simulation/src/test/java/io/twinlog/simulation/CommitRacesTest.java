@@ -17,7 +17,7 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
-import io.twinlog.core.port.Lane;
+import io.twinlog.ports.Lane;
 import io.twinlog.protocol.Version;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

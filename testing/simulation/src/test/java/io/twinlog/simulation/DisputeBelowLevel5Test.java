@@ -8,10 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
-import io.twinlog.core.integrity.VerifyReport.Outcome;
-import io.twinlog.core.node.NodeSettings;
-import io.twinlog.core.port.FeatureLevel;
-import io.twinlog.core.state.Disputes;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.node.integrity.VerifyReport.Outcome;
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.transactions.state.Disputes;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -8,11 +8,11 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.integrity.VerifyReport;
-import io.twinlog.core.integrity.VerifyReport.Outcome;
-import io.twinlog.core.state.DiskKeys;
+import io.twinlog.node.integrity.VerifyReport;
+import io.twinlog.node.integrity.VerifyReport.Outcome;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.world.Disk;
+import io.twinlog.transactions.state.DiskKeys;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

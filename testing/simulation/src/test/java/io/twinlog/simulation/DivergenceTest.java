@@ -10,13 +10,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Steps;
-import io.twinlog.core.integrity.VerifyReport;
-import io.twinlog.core.integrity.VerifyReport.Outcome;
-import io.twinlog.core.port.FeatureLevel;
-import io.twinlog.core.state.DiskState;
+import io.twinlog.node.integrity.VerifyReport;
+import io.twinlog.node.integrity.VerifyReport.Outcome;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.world.Disk;
+import io.twinlog.transactions.state.DiskState;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -12,11 +12,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.cluster.ClusterStatus;
-import io.twinlog.core.cluster.EpochBound;
-import io.twinlog.core.cluster.OrderResult;
-import io.twinlog.core.cluster.disk.Era;
-import io.twinlog.core.port.Coverage;
+import io.twinlog.cluster.ClusterStatus;
+import io.twinlog.cluster.EpochBound;
+import io.twinlog.cluster.OrderResult;
+import io.twinlog.cluster.disklog.Era;
+import io.twinlog.ports.Coverage;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import io.twinlog.simulation.checks.Agreement;

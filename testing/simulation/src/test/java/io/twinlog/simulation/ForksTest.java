@@ -9,9 +9,9 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.cluster.ForeignFolderException;
-import io.twinlog.core.port.Coverage;
-import io.twinlog.core.port.Lane;
+import io.twinlog.cluster.ForeignFolderException;
+import io.twinlog.ports.Coverage;
+import io.twinlog.ports.Lane;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.PeerPort;

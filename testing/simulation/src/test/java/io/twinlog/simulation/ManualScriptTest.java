@@ -9,7 +9,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.port.Lane;
+import io.twinlog.ports.Lane;
 import org.junit.jupiter.api.Test;
 
 /** The script that {@code docs/simulator.md} prints. */

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Mirror;
 import io.twinlog.client.WatchEvent;
-import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.ports.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -5,7 +5,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.ports.FeatureLevel;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;

@@ -8,11 +8,11 @@ import static io.twinlog.simulation.Scripts.increment;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.cluster.ClusterSettings.Sizes;
-import io.twinlog.core.cluster.ForeignFolderException;
-import io.twinlog.core.manager.EngineSettings;
-import io.twinlog.core.node.NodeSettings;
-import io.twinlog.core.port.Coverage;
+import io.twinlog.cluster.ClusterSettings.Sizes;
+import io.twinlog.cluster.ForeignFolderException;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.node.leader.EngineSettings;
+import io.twinlog.ports.Coverage;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.Disk;
 import java.util.List;

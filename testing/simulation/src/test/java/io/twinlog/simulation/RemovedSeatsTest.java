@@ -9,10 +9,10 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.cluster.ClusterSettings;
-import io.twinlog.core.manager.EngineSettings;
-import io.twinlog.core.node.NodeSettings;
-import io.twinlog.core.port.Coverage;
+import io.twinlog.cluster.ClusterSettings;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.node.leader.EngineSettings;
+import io.twinlog.ports.Coverage;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

@@ -12,9 +12,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Reads;
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.cluster.OrderResult;
-import io.twinlog.core.port.Coverage;
-import io.twinlog.core.port.Lane;
+import io.twinlog.cluster.OrderResult;
+import io.twinlog.ports.Coverage;
+import io.twinlog.ports.Lane;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;

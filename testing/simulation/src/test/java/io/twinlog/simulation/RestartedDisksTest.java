@@ -8,10 +8,10 @@ import static io.twinlog.simulation.Scripts.increment;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.cluster.ClusterSettings;
-import io.twinlog.core.cluster.ClusterStatus;
-import io.twinlog.core.manager.EngineSettings;
-import io.twinlog.core.node.NodeSettings;
+import io.twinlog.cluster.ClusterSettings;
+import io.twinlog.cluster.ClusterStatus;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.simulation.world.Disk;
 import java.time.Duration;
 import java.util.List;

@@ -12,7 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.port.Coverage;
+import io.twinlog.ports.Coverage;
 import io.twinlog.simulation.checks.Agreement;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;

@@ -9,10 +9,10 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.cluster.ClusterStatus;
-import io.twinlog.core.manager.EngineSettings;
-import io.twinlog.core.node.NodeSettings;
-import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.cluster.ClusterStatus;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.node.leader.EngineSettings;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import java.util.List;

@@ -3,9 +3,9 @@ package io.twinlog.simulation;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.cluster.ClusterStatus;
-import io.twinlog.core.cluster.EpochBound;
-import io.twinlog.core.cluster.OrderResult;
+import io.twinlog.cluster.ClusterStatus;
+import io.twinlog.cluster.EpochBound;
+import io.twinlog.cluster.OrderResult;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.cluster.ClusterSettings.Sizes;
-import io.twinlog.core.manager.EngineSettings;
-import io.twinlog.core.node.NodeSettings;
-import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.cluster.ClusterSettings.Sizes;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.node.leader.EngineSettings;
+import io.twinlog.ports.FeatureLevel;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

@@ -8,8 +8,8 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.cluster.roles.Cluster;
-import io.twinlog.core.port.Lane;
+import io.twinlog.cluster.roles.Cluster;
+import io.twinlog.ports.Lane;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -24,14 +24,19 @@ class LayeringTest {
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("io.twinlog");
 
-    private static final DescribedPredicate<JavaClass> NODE_LOOP = resideInAPackage("io.twinlog.core..");
+    static final DescribedPredicate<JavaClass> NODE_LOOP = resideInAnyPackage(
+            "io.twinlog.ports..",
+            "io.twinlog.storage..",
+            "io.twinlog.cluster..",
+            "io.twinlog.transactions..",
+            "io.twinlog.node..");
 
     /**
      * The supply of memory has a thread that only maps and unmaps pages, and a spin gives way to another thread that is
      * in the middle of a table operation. No answer depends on either.
      */
     private static final DescribedPredicate<JavaClass> DETERMINISTIC = NODE_LOOP
-            .or(resideInAnyPackage("io.twinlog.raft", "io.twinlog.protocol..", "io.twinlog.client.core"))
+            .or(resideInAnyPackage("io.twinlog.raft", "io.twinlog.protocol..", "io.twinlog.client.internal"))
             .and(not(simpleName("ChunkSupply").or(simpleName("Spin"))));
 
     private static final List<String> OUTSIDE_WORLD = List.of(
@@ -96,9 +101,8 @@ class LayeringTest {
                 .that()
                 .resideInAPackage("io.twinlog.workload..")
                 .should()
-                .dependOnClassesThat()
-                .resideInAnyPackage(
-                        "io.twinlog.server..", "io.twinlog.core..", "io.twinlog.raft..", "io.twinlog.client.core..")
+                .dependOnClassesThat(NODE_LOOP.or(
+                        resideInAnyPackage("io.twinlog.server..", "io.twinlog.raft..", "io.twinlog.client.internal..")))
                 .check(CODE);
     }
 
@@ -122,7 +126,7 @@ class LayeringTest {
                 .areStatic()
                 // It is set once, by the simulator, and no node learns anything from it.
                 .and()
-                .doNotHaveFullName("io.twinlog.core.port.Coverage.observer")
+                .doNotHaveFullName("io.twinlog.ports.Coverage.observer")
                 .should()
                 .beFinal()
                 .check(CODE);
@@ -142,17 +146,17 @@ class LayeringTest {
     void onlyTheClusterLayerKnowsRaftAndItKnowsNoTransactions() {
         noClasses()
                 .that()
-                .resideOutsideOfPackages("io.twinlog.raft", "io.twinlog.core.cluster..")
+                .resideOutsideOfPackages("io.twinlog.raft", "io.twinlog.cluster..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("io.twinlog.raft")
                 .check(CODE);
         noClasses()
                 .that()
-                .resideInAPackage("io.twinlog.core.cluster..")
+                .resideInAPackage("io.twinlog.cluster..")
                 .should()
-                .dependOnClassesThat(NODE_LOOP.and(not(resideInAnyPackage(
-                        "io.twinlog.core.cluster..", "io.twinlog.core.offheap", "io.twinlog.core.port"))))
+                .dependOnClassesThat(NODE_LOOP.and(not(
+                        resideInAnyPackage("io.twinlog.cluster..", "io.twinlog.storage.offheap", "io.twinlog.ports"))))
                 .check(CODE);
     }
 
@@ -161,12 +165,12 @@ class LayeringTest {
     void theInsideOfTheClusterLayerIsReachedOnlyThroughItsTwoWaysIn() {
         noClasses()
                 .that()
-                .resideOutsideOfPackage("io.twinlog.core.cluster..")
+                .resideOutsideOfPackage("io.twinlog.cluster..")
                 // This fixture rewrites the layer's stored formats.
                 .and()
                 .doNotHaveFullyQualifiedName("io.twinlog.simulation.OldFolders")
                 .should()
-                .dependOnClassesThat(resideInAPackage("io.twinlog.core.cluster.*")
+                .dependOnClassesThat(resideInAPackage("io.twinlog.cluster.*")
                         .and(not(simpleName("Cluster").or(simpleName("RestoreMark")))))
                 .check(CODE);
     }

@@ -30,11 +30,14 @@ class ModulesTest {
             Map.entry("raft", List.of()),
             Map.entry("client", List.of("protocol")),
             Map.entry("registry", List.of("client")),
-            Map.entry("core", List.of("protocol", "raft")),
+            Map.entry("ports", List.of("protocol")),
+            Map.entry("storage", List.of("protocol")),
+            Map.entry("cluster", List.of("ports", "raft", "storage")),
+            Map.entry("transactions", List.of("cluster")),
+            Map.entry("node", List.of("transactions")),
             // The server may use the client, as its HTTP gateway does.
-            Map.entry("server", List.of("core", "client")),
-            Map.entry("command", List.of("server")),
-            Map.entry("launcher", List.of("command")),
+            Map.entry("server", List.of("node", "client")),
+            Map.entry("launcher", List.of("server")),
             Map.entry("bench", List.of("launcher")),
             Map.entry("cli", List.of("bench", "agent")),
             Map.entry("broker", List.of("registry")),
@@ -43,7 +46,7 @@ class ModulesTest {
             Map.entry("testing/bugs", List.of()),
             Map.entry("testing/checker", List.of()),
             Map.entry("testing/workload", List.of("client", "testing/checker")),
-            Map.entry("testing/simulation", List.of("core", "registry", "testing/workload")),
+            Map.entry("testing/simulation", List.of("node", "registry", "testing/workload")),
             Map.entry("testing/faults", List.of("bench", "testing/workload")),
             Map.entry("testing/peers", List.of("bench")),
             Map.entry("testing/tools", List.of("cli", "testing/faults", "testing/simulation")));
@@ -86,8 +89,7 @@ class ModulesTest {
     @Test
     void theCoreKnowsNoSocketsDatabaseOrCommandLine() {
         noClasses()
-                .that()
-                .resideInAPackage("io.twinlog.core..")
+                .that(LayeringTest.NODE_LOOP)
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("io.netty..", "org.rocksdb..", "picocli..")

@@ -1,15 +1,15 @@
 package io.twinlog.simulation.checks;
 
-import io.twinlog.core.engine.EngineStatus;
-import io.twinlog.core.port.StoreKeys;
-import io.twinlog.core.state.MemoryState;
-import io.twinlog.core.state.TableRef;
+import io.twinlog.node.replica.EngineStatus;
+import io.twinlog.ports.StoreKeys;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.SimulatedNode.Life;
+import io.twinlog.transactions.state.MemoryState;
+import io.twinlog.transactions.state.TableRef;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

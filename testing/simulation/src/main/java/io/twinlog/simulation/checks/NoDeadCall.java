@@ -1,11 +1,8 @@
 package io.twinlog.simulation.checks;
 
-import io.twinlog.core.cluster.roles.Cluster;
-import io.twinlog.core.commit.Tail;
-import io.twinlog.core.state.CallId;
-import io.twinlog.core.state.MemoryEntry;
-import io.twinlog.core.worker.View;
-import io.twinlog.core.worker.Worker;
+import io.twinlog.cluster.roles.Cluster;
+import io.twinlog.node.sessions.View;
+import io.twinlog.node.sessions.Worker;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Request;
 import io.twinlog.simulation.SimulatedClient;
@@ -15,6 +12,9 @@ import io.twinlog.simulation.SimulatedNode.Life;
 import io.twinlog.simulation.world.Task;
 import io.twinlog.simulation.world.Time;
 import io.twinlog.simulation.world.World;
+import io.twinlog.transactions.commit.Tail;
+import io.twinlog.transactions.state.CallId;
+import io.twinlog.transactions.state.MemoryEntry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

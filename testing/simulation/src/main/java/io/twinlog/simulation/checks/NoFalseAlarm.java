@@ -1,7 +1,7 @@
 package io.twinlog.simulation.checks;
 
-import io.twinlog.core.integrity.IntegrityStatus;
-import io.twinlog.core.integrity.VerifyReport;
+import io.twinlog.node.integrity.IntegrityStatus;
+import io.twinlog.node.integrity.VerifyReport;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.SimulatedNode.Life;

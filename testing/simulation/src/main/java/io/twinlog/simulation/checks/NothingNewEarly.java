@@ -1,18 +1,18 @@
 package io.twinlog.simulation.checks;
 
-import io.twinlog.core.cluster.Seat;
-import io.twinlog.core.cluster.roles.Cluster;
-import io.twinlog.core.port.FeatureLevel;
-import io.twinlog.core.port.LifelineEnd;
-import io.twinlog.core.port.PeerNetwork;
-import io.twinlog.core.port.StoreKeys;
-import io.twinlog.core.state.MemoryEntry;
-import io.twinlog.core.state.Writes;
+import io.twinlog.cluster.Seat;
+import io.twinlog.cluster.roles.Cluster;
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.LifelineEnd;
+import io.twinlog.ports.PeerNetwork;
+import io.twinlog.ports.StoreKeys;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Schema;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.SimulatedNode.Life;
+import io.twinlog.transactions.state.MemoryEntry;
+import io.twinlog.transactions.state.Writes;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package io.twinlog.simulation.faults;
 import static io.twinlog.simulation.world.Time.MICROSECOND;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 
-import io.twinlog.core.port.Lane;
+import io.twinlog.ports.Lane;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Dice;

@@ -3,9 +3,9 @@ package io.twinlog.simulation.faults;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 
 import io.twinlog.checker.history.Seating;
-import io.twinlog.core.cluster.ClusterSettings;
-import io.twinlog.core.cluster.ClusterStatus.Role;
-import io.twinlog.core.node.NodeSettings;
+import io.twinlog.cluster.ClusterSettings;
+import io.twinlog.cluster.ClusterStatus.Role;
+import io.twinlog.node.NodeSettings;
 import io.twinlog.simulation.OldCopies;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;

@@ -10,7 +10,7 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.cluster.ForeignFolderException;
+import io.twinlog.cluster.ForeignFolderException;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.OldCopies;
 import io.twinlog.simulation.SimulatedCluster;

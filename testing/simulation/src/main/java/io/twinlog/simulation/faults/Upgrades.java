@@ -1,7 +1,7 @@
 package io.twinlog.simulation.faults;
 
-import io.twinlog.core.node.NodeSettings;
-import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Dice;

@@ -3,12 +3,12 @@ package io.twinlog.simulation.run;
 import static io.twinlog.simulation.world.Time.MICROSECOND;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 
-import io.twinlog.core.cluster.ClusterSettings;
-import io.twinlog.core.cluster.ClusterSettings.Links;
-import io.twinlog.core.cluster.ClusterSettings.Sizes;
-import io.twinlog.core.cluster.ClusterSettings.Timing;
-import io.twinlog.core.manager.EngineSettings;
-import io.twinlog.core.node.NodeSettings;
+import io.twinlog.cluster.ClusterSettings;
+import io.twinlog.cluster.ClusterSettings.Links;
+import io.twinlog.cluster.ClusterSettings.Sizes;
+import io.twinlog.cluster.ClusterSettings.Timing;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.simulation.faults.FaultKind;
 import io.twinlog.simulation.faults.FullTables;
 import io.twinlog.simulation.world.Dice;

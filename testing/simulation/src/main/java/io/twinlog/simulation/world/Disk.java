@@ -1,6 +1,6 @@
 package io.twinlog.simulation.world;
 
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.ports.WriteBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,15 +1,15 @@
 package io.twinlog.simulation.world;
 
-import io.twinlog.core.port.Store;
-import io.twinlog.core.port.StoreKeys;
-import io.twinlog.core.port.TallyStore;
-import io.twinlog.core.port.WriteBatch;
-import io.twinlog.core.state.DiskKeys;
+import io.twinlog.ports.Store;
+import io.twinlog.ports.StoreKeys;
+import io.twinlog.ports.TallyStore;
+import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.StoredRow;
+import io.twinlog.transactions.state.DiskKeys;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.twinlog.simulation.world;
 
-import io.twinlog.core.port.TallyStore;
-import io.twinlog.core.port.Uptime;
+import io.twinlog.ports.TallyStore;
+import io.twinlog.ports.Uptime;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

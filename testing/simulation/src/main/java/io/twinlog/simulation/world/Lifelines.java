@@ -1,11 +1,11 @@
 package io.twinlog.simulation.world;
 
-import static io.twinlog.core.port.LifelineEnd.Close.ABRUPT;
-import static io.twinlog.core.port.LifelineEnd.Close.NONE;
-import static io.twinlog.core.port.LifelineEnd.Close.ORDERLY;
+import static io.twinlog.ports.LifelineEnd.Close.ABRUPT;
+import static io.twinlog.ports.LifelineEnd.Close.NONE;
+import static io.twinlog.ports.LifelineEnd.Close.ORDERLY;
 
-import io.twinlog.core.port.LifelineEnd;
-import io.twinlog.core.port.LifelineEnd.Close;
+import io.twinlog.ports.LifelineEnd;
+import io.twinlog.ports.LifelineEnd.Close;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.twinlog.simulation.world;
 
-import io.twinlog.core.port.Lane;
-import io.twinlog.core.port.PeerNetwork;
+import io.twinlog.ports.Lane;
+import io.twinlog.ports.PeerNetwork;
 import io.twinlog.protocol.ByteSink;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

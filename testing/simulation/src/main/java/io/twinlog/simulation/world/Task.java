@@ -1,7 +1,7 @@
 package io.twinlog.simulation.world;
 
-import io.twinlog.core.port.Clock;
-import io.twinlog.core.port.Uptime;
+import io.twinlog.ports.Clock;
+import io.twinlog.ports.Uptime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.twinlog.simulation.world;
 
-import io.twinlog.core.port.Coverage;
+import io.twinlog.ports.Coverage;
 import java.io.PrintStream;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -3,7 +3,7 @@ package io.twinlog.simulation.cluster;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.port.LifelineEnd;
+import io.twinlog.ports.LifelineEnd;
 import io.twinlog.simulation.world.Proxy;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -3,10 +3,10 @@ package io.twinlog.simulation.cluster;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.cluster.ClusterSettings;
-import io.twinlog.core.cluster.OrderResult;
-import io.twinlog.core.cluster.disk.Era;
-import io.twinlog.core.port.Coverage;
+import io.twinlog.cluster.ClusterSettings;
+import io.twinlog.cluster.OrderResult;
+import io.twinlog.cluster.disklog.Era;
+import io.twinlog.ports.Coverage;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;

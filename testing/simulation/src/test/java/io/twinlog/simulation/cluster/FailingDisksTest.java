@@ -4,10 +4,10 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.core.cluster.ClusterSettings;
-import io.twinlog.core.cluster.disk.RestoreMark;
-import io.twinlog.core.port.Coverage;
-import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.cluster.ClusterSettings;
+import io.twinlog.cluster.disklog.RestoreMark;
+import io.twinlog.ports.Coverage;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.simulation.world.Disk;
 import io.twinlog.simulation.world.DiskStore;
 import io.twinlog.simulation.world.Task;

@@ -3,9 +3,9 @@ package io.twinlog.simulation.cluster;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.cluster.ClusterSettings.Links;
-import io.twinlog.core.cluster.LinkStatus;
-import io.twinlog.core.port.Lane;
+import io.twinlog.cluster.ClusterSettings.Links;
+import io.twinlog.cluster.LinkStatus;
+import io.twinlog.ports.Lane;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

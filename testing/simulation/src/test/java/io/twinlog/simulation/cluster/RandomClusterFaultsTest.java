@@ -4,8 +4,8 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.port.Coverage;
-import io.twinlog.core.port.Lane;
+import io.twinlog.ports.Coverage;
+import io.twinlog.ports.Lane;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.Network;
 import io.twinlog.simulation.world.Proxy;

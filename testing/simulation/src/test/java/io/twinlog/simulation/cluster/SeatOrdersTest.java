@@ -3,9 +3,9 @@ package io.twinlog.simulation.cluster;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.cluster.ClusterSettings;
-import io.twinlog.core.cluster.OrderResult;
-import io.twinlog.core.cluster.Seat;
+import io.twinlog.cluster.ClusterSettings;
+import io.twinlog.cluster.OrderResult;
+import io.twinlog.cluster.Seat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

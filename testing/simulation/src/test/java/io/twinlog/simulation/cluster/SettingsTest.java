@@ -4,7 +4,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.cluster.ClusterSettings;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -4,8 +4,8 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.cluster.ClusterStatus;
-import io.twinlog.core.port.Coverage;
+import io.twinlog.cluster.ClusterStatus;
+import io.twinlog.ports.Coverage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

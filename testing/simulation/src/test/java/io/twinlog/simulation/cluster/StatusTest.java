@@ -4,8 +4,8 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.cluster.ClusterStatus.Role;
-import io.twinlog.core.cluster.ClusterStatus.SeatStatus;
+import io.twinlog.cluster.ClusterStatus.Role;
+import io.twinlog.cluster.ClusterStatus.SeatStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

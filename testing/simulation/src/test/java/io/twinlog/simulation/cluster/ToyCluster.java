@@ -4,9 +4,9 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.cluster.ClusterSettings;
-import io.twinlog.core.cluster.OrderResult;
-import io.twinlog.core.cluster.Seat;
+import io.twinlog.cluster.ClusterSettings;
+import io.twinlog.cluster.OrderResult;
+import io.twinlog.cluster.Seat;
 import io.twinlog.simulation.world.Network;
 import io.twinlog.simulation.world.Trace;
 import io.twinlog.simulation.world.World;

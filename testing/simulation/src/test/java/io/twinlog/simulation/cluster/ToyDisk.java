@@ -1,8 +1,8 @@
 package io.twinlog.simulation.cluster;
 
-import io.twinlog.core.cluster.DiskMachine;
-import io.twinlog.core.port.StoreKeys;
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.cluster.DiskMachine;
+import io.twinlog.ports.StoreKeys;
+import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.StoredRow;

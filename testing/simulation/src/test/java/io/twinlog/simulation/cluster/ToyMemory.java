@@ -1,7 +1,7 @@
 package io.twinlog.simulation.cluster;
 
-import io.twinlog.core.cluster.MemoryMachine;
-import io.twinlog.core.cluster.MemoryMachine.CopyPart;
+import io.twinlog.cluster.MemoryMachine;
+import io.twinlog.cluster.MemoryMachine.CopyPart;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.HistoryId;

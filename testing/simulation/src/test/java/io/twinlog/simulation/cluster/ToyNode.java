@@ -2,11 +2,11 @@ package io.twinlog.simulation.cluster;
 
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 
-import io.twinlog.core.cluster.ClusterSettings;
-import io.twinlog.core.cluster.ClusterStatus;
-import io.twinlog.core.cluster.Seat;
-import io.twinlog.core.cluster.roles.Cluster;
-import io.twinlog.core.port.Ports;
+import io.twinlog.cluster.ClusterSettings;
+import io.twinlog.cluster.ClusterStatus;
+import io.twinlog.cluster.Seat;
+import io.twinlog.cluster.roles.Cluster;
+import io.twinlog.ports.Ports;
 import io.twinlog.simulation.world.Disk;
 import io.twinlog.simulation.world.DiskStore;
 import io.twinlog.simulation.world.Host;

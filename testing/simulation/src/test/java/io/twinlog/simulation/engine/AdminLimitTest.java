@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.callers.Pool;
 import io.twinlog.protocol.Reply;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.transactions.admission.Pool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

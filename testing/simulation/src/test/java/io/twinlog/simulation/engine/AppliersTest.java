@@ -2,8 +2,8 @@ package io.twinlog.simulation.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.cluster.MemoryMachine.CopyPart;
-import io.twinlog.core.engine.Engine;
+import io.twinlog.cluster.MemoryMachine.CopyPart;
+import io.twinlog.node.replica.Engine;
 import io.twinlog.protocol.HistoryId;
 import io.twinlog.simulation.SimulatedNode;
 import java.util.ArrayList;

@@ -3,9 +3,9 @@ package io.twinlog.simulation.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.core.engine.Engine;
-import io.twinlog.core.state.BrokenTablesError;
-import io.twinlog.core.state.MemoryTables;
+import io.twinlog.node.replica.Engine;
+import io.twinlog.transactions.state.BrokenTablesError;
+import io.twinlog.transactions.state.MemoryTables;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -12,7 +12,7 @@ import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.port.Coverage;
+import io.twinlog.ports.Coverage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -4,10 +4,10 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.port.Lane;
-import io.twinlog.core.state.DiskState;
-import io.twinlog.core.state.MemoryState;
+import io.twinlog.ports.Lane;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.transactions.state.DiskState;
+import io.twinlog.transactions.state.MemoryState;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

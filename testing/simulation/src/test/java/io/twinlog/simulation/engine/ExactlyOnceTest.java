@@ -14,7 +14,7 @@ import io.twinlog.client.RowStep;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
-import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.Version;

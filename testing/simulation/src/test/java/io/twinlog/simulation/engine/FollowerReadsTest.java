@@ -5,7 +5,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Result;
-import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.simulation.SimulatedNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

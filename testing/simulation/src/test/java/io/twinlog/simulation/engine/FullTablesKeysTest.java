@@ -10,7 +10,7 @@ import io.twinlog.client.Arguments;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.protocol.KeyedRequests;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
-import io.twinlog.core.state.MemoryState;
 import io.twinlog.protocol.LeaseId;
+import io.twinlog.transactions.state.MemoryState;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -4,7 +4,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.client.Steps;
-import io.twinlog.core.port.Access;
+import io.twinlog.ports.Access;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.wire.Wire;
 import java.lang.reflect.Proxy;

@@ -18,7 +18,7 @@ import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
 import io.twinlog.client.Row;
 import io.twinlog.client.Scan;
-import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.IndexDefinition;

@@ -3,7 +3,7 @@ package io.twinlog.simulation.engine;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Uplink;
 import org.junit.jupiter.api.Test;

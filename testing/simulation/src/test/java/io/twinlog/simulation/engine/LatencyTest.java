@@ -4,8 +4,8 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Result;
-import io.twinlog.core.commit.Counters;
-import io.twinlog.core.commit.Latencies;
+import io.twinlog.transactions.commit.Counters;
+import io.twinlog.transactions.commit.Latencies;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 

@@ -14,7 +14,7 @@ import io.twinlog.client.Lease;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.node.NodeSettings;
+import io.twinlog.node.NodeSettings;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.LeaseId;

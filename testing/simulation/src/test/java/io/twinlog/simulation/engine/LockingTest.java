@@ -12,7 +12,7 @@ import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.engine.EngineStatus;
+import io.twinlog.node.replica.EngineStatus;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.Limits;

@@ -13,7 +13,7 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.KeyedRequests;

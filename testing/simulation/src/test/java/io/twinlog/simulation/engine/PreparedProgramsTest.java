@@ -15,7 +15,7 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.port.Access;
+import io.twinlog.ports.Access;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;

@@ -3,7 +3,7 @@ package io.twinlog.simulation.engine;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.port.Access;
+import io.twinlog.ports.Access;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.Page;
 import io.twinlog.client.Scan;
 import io.twinlog.client.TableBuilder;
-import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;

@@ -1,9 +1,9 @@
 package io.twinlog.simulation.engine;
 
 import io.twinlog.client.Steps;
-import io.twinlog.core.port.Access;
-import io.twinlog.core.port.Outlet;
-import io.twinlog.core.worker.Session;
+import io.twinlog.node.sessions.Session;
+import io.twinlog.ports.Access;
+import io.twinlog.ports.Outlet;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;

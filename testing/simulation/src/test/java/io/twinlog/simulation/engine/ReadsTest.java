@@ -16,7 +16,7 @@ import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedNode;

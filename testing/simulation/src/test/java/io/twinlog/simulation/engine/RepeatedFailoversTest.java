@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Lease;
 import io.twinlog.client.Scan;
-import io.twinlog.core.state.TableRef;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.transactions.state.TableRef;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -6,10 +6,9 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Mirror;
-import io.twinlog.core.node.NodeSettings;
-import io.twinlog.core.port.FeatureLevel;
-import io.twinlog.core.port.StoreKeys;
-import io.twinlog.core.state.StoredState;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.StoreKeys;
 import io.twinlog.protocol.Identities;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.StoredRow;
@@ -17,6 +16,7 @@ import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.transactions.state.StoredState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import io.twinlog.client.Result;
 import io.twinlog.client.Row;
 import io.twinlog.client.TableBuilder;
-import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;

@@ -11,7 +11,7 @@ import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.port.Access;
+import io.twinlog.ports.Access;
 import io.twinlog.protocol.Outcome;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.checks.NoDeadCall;

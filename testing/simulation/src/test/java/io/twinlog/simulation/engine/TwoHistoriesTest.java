@@ -11,7 +11,7 @@ import io.twinlog.client.Prepared;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
-import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.TableChange;

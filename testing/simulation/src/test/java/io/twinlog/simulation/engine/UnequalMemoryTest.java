@@ -4,9 +4,9 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Result;
-import io.twinlog.core.cluster.ClusterStatus;
-import io.twinlog.core.manager.EngineSettings;
-import io.twinlog.core.node.NodeSettings;
+import io.twinlog.cluster.ClusterStatus;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.simulation.SimulatedNode;
 import java.util.concurrent.CompletableFuture;

@@ -6,7 +6,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Scan;
-import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.simulation.SimulatedNode;

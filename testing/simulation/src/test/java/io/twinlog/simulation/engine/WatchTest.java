@@ -11,7 +11,7 @@ import io.twinlog.client.Row;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.Watch;
 import io.twinlog.client.WatchEvent;
-import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.LeaseId;

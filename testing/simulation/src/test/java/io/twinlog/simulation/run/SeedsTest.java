@@ -2,7 +2,7 @@ package io.twinlog.simulation.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.port.Coverage;
+import io.twinlog.ports.Coverage;
 import io.twinlog.simulation.run.SeededRun.Verdict;
 import io.twinlog.simulation.world.SeedCoverage;
 import io.twinlog.simulation.world.Trace;

@@ -3,10 +3,10 @@ package io.twinlog.simulation.world;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.port.Lane;
-import io.twinlog.core.port.LifelineEnd;
-import io.twinlog.core.port.PeerNetwork;
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.ports.Lane;
+import io.twinlog.ports.LifelineEnd;
+import io.twinlog.ports.PeerNetwork;
+import io.twinlog.ports.WriteBatch;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;

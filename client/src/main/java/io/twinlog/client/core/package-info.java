@@ -1,5 +1,0 @@
-/** The client's logic, with no threads, sockets or clock of its own. Not for use by applications. */
-@NullMarked
-package io.twinlog.client.core;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,254 @@
+package io.twinlog.client.internal;
+
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Storage;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Version;
+import io.twinlog.protocol.program.Footprint;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One command, from its submission to its one answer, through any number of sends. */
+public abstract class Call extends Flight {
+    private static final long LONGEST_MARGIN = 100 * Timing.MS;
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int WARMED_BYTES = 512;
+    private static final byte[] NO_ARGUMENTS = {};
+
+    /**
+     * What a caller may choose for each call.
+     *
+     * @param deadline on the clock of {@link Timing}
+     * @param timeout how long before the deadline the caller began
+     * @param epoch zero for any
+     * @param node the one node that may answer a local command, or null
+     * @param wanted asked before each send to a lock manager
+     */
+    public record Terms(
+            long deadline,
+            long timeout,
+            long epoch,
+            @Nullable String node,
+            BooleanSupplier wanted) {
+        public static final BooleanSupplier ALWAYS = () -> true;
+    }
+
+    final long epoch;
+    final @Nullable String node;
+    final BooleanSupplier wanted;
+    final int bytes;
+    /** False if running it twice, or not knowing whether it ran, does no harm. */
+    final boolean hasEffect;
+
+    private final @Nullable Statement statement;
+    Command command;
+    /** It is set while a lock manager may have the call. */
+    Request.@Nullable FirstSent firstSent;
+
+    /** The schema that the client knew when it sent the call. */
+    Schema sentUnder = Schema.EMPTY;
+
+    /** Whether it has been sent again, so that its answer may be that of an earlier lock manager. */
+    boolean resent;
+
+    /** Whether it was last sent only to learn its outcome, since its caller no longer wants it to run. */
+    boolean isOnlyAskedAbout;
+
+    Reply.@Nullable Failed lastRefusal;
+    /**
+     * Its place in the queue for the lock manager, where the lowest goes first. It is zero until the call has joined.
+     */
+    long place;
+
+    boolean prefersFollower;
+
+    int retries;
+    long retryAt;
+
+    long sequence;
+    /** Where a local command was last sent. */
+    @Nullable
+    Connection connection;
+
+    Tried tried = Tried.NONE;
+
+    /** When a lock manager first said that it does not know the former names which this call asks for. */
+    long namesForgottenAt = Timing.NEVER;
+
+    /** The statement is that of the command's program, if it has one. */
+    protected Call(Command command, @Nullable Statement statement, boolean hasEffect, Terms terms) {
+        super(terms);
+        this.command = command;
+        this.statement = statement;
+        this.hasEffect = hasEffect;
+        this.epoch = terms.epoch();
+        this.node = terms.node();
+        this.wanted = terms.wanted();
+        this.bytes = (statement == null ? 0 : statement.bytes()) + argumentsOf(command).length;
+    }
+
+    /** Exactly one of this and {@link #failed} is called, on the event thread. Neither may throw. */
+    protected abstract void done(Reply.Done done, Names names);
+
+    protected abstract void failed(Reply.Failed failed);
+
+    /** The lock manager holds each answer for a round of the log, which adds up over several reads in a row. */
+    public final void preferFollower() {
+        prefersFollower = true;
+    }
+
+    /** Loads what its answer will need. See {@link io.twinlog.client.port.Warmable}. */
+    protected int warmForAnswer() {
+        return bytes + (int) (deadline + sentAt) + (firstSent == null ? 0 : 1);
+    }
+
+    protected final int warmForSending() {
+        int sum = bytes + (int) (deadline + sequence) + (firstSent == null ? 0 : 1);
+        byte[] arguments = argumentsOf(command);
+        for (int at = 0; at < Math.min(arguments.length, WARMED_BYTES); at += CACHE_LINE_BYTES) {
+            sum += arguments[at];
+        }
+        return sum;
+    }
+
+    protected final boolean isRenewal() {
+        return command instanceof Command.RenewLease;
+    }
+
+    /** Whether it is a later part of an interactive transaction, which other calls may be waiting for. */
+    final boolean holdsLocks() {
+        return command instanceof Command.Part part && !part.first();
+    }
+
+    /** Whether it asks how the tables of a lost answer were. */
+    final boolean asksLateNames() {
+        return command instanceof Command.ReadPastTables read
+                && !read.tableIds().isEmpty();
+    }
+
+    final String kind() {
+        return statement == null ? "" : statement.kind();
+    }
+
+    protected final @Nullable Statement statement() {
+        return statement;
+    }
+
+    protected final long deadline() {
+        return deadline;
+    }
+
+    protected final int bytes() {
+        return bytes;
+    }
+
+    private static byte[] argumentsOf(Command command) {
+        if (command instanceof Command.Run run) {
+            return run.arguments();
+        } else if (command instanceof Command.Part part) {
+            return part.arguments();
+        }
+        return command instanceof Command.Read read ? read.arguments() : NO_ARGUMENTS;
+    }
+
+    /** The end of its time is kept for the answer, or for the node's clean refusal, to arrive. */
+    final long margin() {
+        return Math.min(timeout / 10, LONGEST_MARGIN);
+    }
+
+    /** The call must not begin to run from this moment on. */
+    final long runBy() {
+        return deadline - margin();
+    }
+
+    final void sendOn(Connection to, long runBy) {
+        to.call(sequence, runBy, epoch, firstSent, commandFor(to));
+    }
+
+    private Command commandFor(Connection to) {
+        if (statement == null || !statement.reused()) {
+            return command;
+        }
+        Command.ProgramRef program = to.prepare(statement);
+        if (command instanceof Command.Run run) {
+            return new Command.Run(program, run.arguments());
+        } else if (command instanceof Command.Read read) {
+            return new Command.Read(program, read.arguments(), read.stale());
+        }
+        Command.Part part = (Command.Part) command;
+        return new Command.Part(
+                part.transactionId(), part.age(), part.first(), part.ending(), program, part.arguments());
+    }
+
+    /**
+     * Whether a one-shot call that left no record on disk cannot have committed at all. After any memory table is dropped a
+     * node no longer knows which tables were on disk when the call ran, but a table that has kept its id has kept its kind.
+     */
+    boolean commitsOnlyOnDisk(Schema now) {
+        return command instanceof Command.Run
+                && statement != null
+                && !new Footprint().add(statement.program()).mayCommitInMemory(name -> isOnDiskThroughout(name, now));
+    }
+
+    private boolean isOnDiskThroughout(String name, Schema now) {
+        Optional<Integer> idThen = sentUnder.find(name).map(Table::id);
+        return now.find(name)
+                .filter(table -> table.definition().storage() == Storage.DISK && idThen.equals(Optional.of(table.id())))
+                .isPresent();
+    }
+
+    /** @param served the schema that came before the answer */
+    final Names namesOf(Reply.Done done, Schema served, Catalog catalog) {
+        if (command instanceof Command.Local && !(command instanceof Command.Read read && !read.stale())) {
+            return catalog.namesOf(takesLaterNames(served) ? sentUnder : served, served);
+        }
+        catalog.confirm(served, sentUnder.history());
+        Version version = new Version(done.epoch(), done.position());
+        boolean isLate = served.identities().hasRevisions()
+                ? served.identities().lastChange().compareTo(version) > 0
+                : resent && served.revision() > sentUnder.revision();
+        Names names = catalog.namesOf(served);
+        return isLate ? names.ofLateAnswer(version, sentUnder) : names;
+    }
+
+    /**
+     * A node that is behind the schema which the caller knew gives old values, but under the names that the caller means, if it
+     * has not taken one of the program's for another column's.
+     */
+    private boolean takesLaterNames(Schema served) {
+        return served.revision() < sentUnder.revision()
+                && !served.history().differsFrom(sentUnder.history())
+                && statement != null
+                && !MovedNames.areUsedBy(statement.program(), served, sentUnder);
+    }
+
+    void fail(ErrorCode code, String message) {
+        failed(new Reply.Failed(0, 0, code, message));
+    }
+
+    /** Ends a call that no node has, and that it is too late to send. */
+    void drop() {
+        failed(lastRefusal != null ? lastRefusal : tooLate(0));
+    }
+
+    public static Reply.Failed tooLate(long sequence) {
+        return new Reply.Failed(
+                sequence, 0, ErrorCode.TIMED_OUT, "it was not sent, since it could not have been answered in time");
+    }
+
+    /** Ends a call that no node has answered, saying no more of its outcome than is known. */
+    void abandon(boolean sent, String why) {
+        if (sent && hasEffect) {
+            fail(ErrorCode.UNKNOWN_OUTCOME, "it was sent and may have taken effect, but " + why);
+        } else if (lastRefusal != null) {
+            failed(lastRefusal);
+        } else {
+            fail(ErrorCode.UNAVAILABLE, why);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.twinlog.client.internal;
+
+import io.twinlog.protocol.HistoryId;
+import io.twinlog.protocol.Schema;
+
+/** What nodes have told of the cluster's tables. It keeps to one history, and never names rows by the tables of another. */
+public final class Catalog {
+    private final long mostDroppedColumns;
+    private volatile KnownTables current;
+    private volatile int protocolVersion;
+    private volatile long clusterId;
+
+    /** @param mostDroppedColumns past this, the tables that were dropped first are forgotten */
+    public Catalog(long mostDroppedColumns) {
+        this.mostDroppedColumns = mostDroppedColumns;
+        this.current = new KnownTables(Schema.EMPTY, mostDroppedColumns);
+    }
+
+    /** Takes a schema from any node, which may be behind. */
+    public synchronized void learn(Schema schema) {
+        HistoryId known = newest().history();
+        if (!schema.history().differsFrom(known)) {
+            current.learn(schema);
+        } else if (schema.history().epoch() > known.epoch()) {
+            current = new KnownTables(schema, mostDroppedColumns);
+        }
+    }
+
+    /** For a client that turns to another cluster before it has had any answer. */
+    synchronized void clear() {
+        current = new KnownTables(Schema.EMPTY, mostDroppedColumns);
+        protocolVersion = 0;
+    }
+
+    /**
+     * Takes the schema of an answer that was not stale. Its history has replaced the one that was known when the call was
+     * sent, whatever their epochs say.
+     */
+    void confirm(Schema served, HistoryId askedIn) {
+        if (served.history().differsFrom(askedIn)) {
+            synchronized (this) {
+                if (newest().history().equals(askedIn)) {
+                    current = new KnownTables(served, mostDroppedColumns);
+                }
+            }
+        }
+    }
+
+    synchronized void learnCluster(long id, int version) {
+        clusterId = id;
+        protocolVersion = Math.max(protocolVersion, version);
+    }
+
+    /** The highest that any node of the cluster has named, or zero before the first has. */
+    public int protocolVersion() {
+        return protocolVersion;
+    }
+
+    public long clusterId() {
+        return clusterId;
+    }
+
+    public Schema newest() {
+        return current.newest().schema();
+    }
+
+    /** Names the columns of rows that were made under this schema. */
+    public Names namesOf(Schema schema) {
+        return namesOf(schema, schema);
+    }
+
+    /** Gives the rows of one schema the names of a later one of the same history. */
+    Names namesOf(Schema later, Schema served) {
+        KnownTables known = current;
+        boolean isOther = served.history().differsFrom(known.newest().schema().history());
+        return new Names(isOther ? new KnownTables(later, 0) : known, later, served);
+    }
+}

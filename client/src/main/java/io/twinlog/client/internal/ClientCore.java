@@ -1,0 +1,396 @@
+package io.twinlog.client.internal;
+
+import io.twinlog.client.port.Driver;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Reply;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Routes calls and replies between the parts of a client. Only the getters may be used off the event thread. */
+public final class ClientCore {
+    private static final String CLOSED = "the client was closed";
+
+    /** The answer to whatever a closed client leaves undone. No node sends it. */
+    public static final Reply.Failed CLOSURE = new Reply.Failed(0, 0, ErrorCode.UNAVAILABLE, CLOSED);
+
+    /** Hears of what affects more than one call. */
+    public interface Observer {
+        /** Reports each change of epoch, but not the first epoch that the client sees. */
+        void onNewEpoch(long epoch);
+
+        default void onClientClosed() {}
+    }
+
+    private final Driver driver;
+    private final Timing timing;
+    private final boolean retryRefusals;
+    private final Catalog catalog;
+    private final Nodes nodes;
+    private final Locator locator;
+    private final Session session;
+    private final LocalCalls localCalls;
+    private final Watches watches;
+    private final OpenTransactions transactions;
+    private final Alarm ticker;
+    private final Alarm retryAlarm;
+    private final PriorityQueue<Call> backingOff = new PriorityQueue<>(Comparator.comparingLong(call -> call.retryAt));
+    private final List<Observer> observers = new ArrayList<>();
+
+    private long lastSequence;
+    /** No call's deadline is earlier, so calls need no timers of their own. */
+    private long earliestDeadline = Timing.NEVER;
+
+    private boolean idle = true;
+    private volatile boolean closed;
+    private volatile long epoch;
+
+    public ClientCore(Driver driver, Settings settings) {
+        this.driver = driver;
+        this.retryRefusals = settings.retryRefusals();
+        catalog = settings.holdings().catalog();
+        timing = new Timing(driver);
+        nodes = new Nodes(driver, timing, settings, new Replies());
+        locator = new Locator(
+                nodes, timing, driver.allowsStandby() ? new Standby(nodes, timing) : null, driver.randomLong() | 1);
+        session = new Session(timing, locator, catalog, this::nextSequence, this::onRefused);
+        localCalls = new LocalCalls(timing, nodes, locator, catalog, this::nextSequence, session, this::onRefused);
+        watches = new Watches(
+                timing,
+                nodes,
+                locator,
+                catalog,
+                this::nextSequence,
+                settings.holdings().changes());
+        transactions = new OpenTransactions(driver, timing);
+        ticker = new Alarm(driver, timing, this::tick);
+        retryAlarm = new Alarm(driver, timing, this::retryDue);
+        driver.execute(this::tick);
+    }
+
+    public Timing timing() {
+        return timing;
+    }
+
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    public OpenTransactions transactions() {
+        return transactions;
+    }
+
+    public Watches watches() {
+        return watches;
+    }
+
+    public long epoch() {
+        return epoch;
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    public List<String> seats() {
+        return nodes.seats();
+    }
+
+    private long nextSequence() {
+        return ++lastSequence;
+    }
+
+    public void submit(Call call) {
+        if (closed) {
+            call.abandon(false, CLOSED);
+            return;
+        }
+        earliestDeadline = Math.min(earliestDeadline, call.deadline);
+        wake();
+        ticker.ringBy(call.deadline + Timing.TICK_BUSY);
+        if (call.command instanceof Command.Local) {
+            localCalls.submit(call);
+        } else {
+            session.submit(call);
+        }
+    }
+
+    /** A call was refused because the client holds too many. */
+    public void onOverflow() {
+        session.onOverflow();
+    }
+
+    public void watch(Subscription watch) {
+        watches.add(watch);
+        if (closed) {
+            close();
+        }
+        wake();
+    }
+
+    public void observe(Observer observer) {
+        if (closed) {
+            observer.onClientClosed();
+        } else {
+            observers.add(observer);
+        }
+    }
+
+    public void forget(Observer observer) {
+        observers.remove(observer);
+    }
+
+    private void wake() {
+        if (idle) {
+            idle = false;
+            ticker.ringBy(timing.now() + Timing.TICK_BUSY);
+        } else {
+            // A tick that met a full heap has not set the next.
+            ticker.ringBy(timing.recent() + Timing.TICK_IDLE);
+        }
+    }
+
+    private void onRefused(Call call, Reply.Failed failed) {
+        ErrorCode code = failed.code();
+        boolean passing = code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE;
+        // A node finds a call out of time this early only if the client had a poor reading of its clock.
+        passing |= code == ErrorCode.TIMED_OUT && call.runBy() - timing.recent() > call.margin() + Timing.MS;
+        if (code == ErrorCode.OVERLOADED && retryRefusals && call.place > 0) {
+            session.slowDown(call);
+        }
+        // A failed part has ended its transaction, which must start again from the top.
+        if (passing && (retryRefusals || call.asksLateNames()) && !closed && !(call.command instanceof Command.Part)) {
+            call.retryAt = timing.now() + timing.backoff(call.retries++);
+            if (call.retryAt < call.runBy()) {
+                call.lastRefusal = failed;
+                backingOff.add(call);
+                retryAlarm.ringBy(call.retryAt);
+                return;
+            }
+        }
+        call.failed(failed);
+    }
+
+    private void retryDue() {
+        long now = timing.now();
+        while (!backingOff.isEmpty() && backingOff.element().retryAt <= now) {
+            submit(backingOff.remove());
+        }
+        if (!backingOff.isEmpty()) {
+            retryAlarm.ringBy(backingOff.element().retryAt);
+        }
+    }
+
+    private void tick() {
+        if (closed) {
+            return;
+        }
+        // Looking at it often tells a wall clock that was set back from a suspension that follows.
+        var unused = timing.wary();
+        long now = timing.now();
+        boolean busy = false;
+        for (Connection connection : nodes.connections()) {
+            busy |= tend(connection, now);
+        }
+        locator.tick(now);
+        nodes.countStrangers(locator.manager() != null, now);
+        if (nodes.abandonIfOutnumbered(now)) {
+            catalog.clear();
+            epoch = 0;
+            nodes.connections().forEach(connection -> disconnect(connection, "its cluster has lost most seats", null));
+        }
+        busy |= watches.tick(now);
+        if (now >= earliestDeadline) {
+            expire(now);
+        }
+        refuseIfRejected();
+        session.tick(now);
+        transactions.tick(now);
+        idle = !(busy || session.waiting() || localCalls.waiting() || locator.searching());
+        long period =
+                locator.searchingEagerly(now) ? Timing.TICK_SEARCHING : idle ? Timing.TICK_IDLE : Timing.TICK_BUSY;
+        long stretched = now + period + timing.crowdDelay() / 4;
+        ticker.ringBy(Math.max(now + period, Math.min(stretched, earliestDeadline)));
+    }
+
+    /** Returns whether the connection needs another look soon. */
+    private boolean tend(Connection connection, long now) {
+        boolean isManager = connection == locator.manager();
+        boolean unused = !isManager && connection.localCalls == 0 && connection.watches == 0;
+        boolean longUnused = unused && now - connection.lastUsed >= Timing.CLOSE_UNUSED;
+        if (connection.isHopeless(now)) {
+            disconnect(connection, connection.welcomed() ? "it did not answer" : Connection.NO_WELCOME, null);
+        } else if (connection.welcomed() && !connection.founded() && connection.localCalls == 0) {
+            disconnect(connection, connection.node.problem, null);
+        } else if (longUnused && !locator.isStandby(connection)) {
+            disconnect(connection, null, null);
+        } else {
+            if (connection.suspect(now)) {
+                localCalls.onSuspect(connection);
+                watches.onTrouble(connection, false);
+            }
+            if (!longUnused || now - connection.lastHeard() >= Timing.PING_STANDBY + 10 * timing.crowdDelay()) {
+                connection.pingIfDue(now, isManager && session.waiting());
+            }
+            return !unused && connection.pingUnanswered();
+        }
+        return false;
+    }
+
+    private void expire(long now) {
+        earliestDeadline = Timing.NEVER;
+        Predicate<Call> late = call -> {
+            long deadline = call.deadline;
+            if (deadline > now) {
+                earliestDeadline = Math.min(earliestDeadline, deadline);
+            }
+            return deadline <= now;
+        };
+        localCalls.abandon(late, "the node did not answer in time");
+        session.abandon(late, locator.trouble());
+    }
+
+    private void refuseIfRejected() {
+        Reply.Rejected rejection = locator.manager() == null ? nodes.finalRejection() : null;
+        if (rejection != null) {
+            session.refuseUnsent(rejection);
+        }
+    }
+
+    /** The problem is null when the connection was merely not needed. */
+    private void disconnect(Connection connection, @Nullable String problem, Reply.@Nullable Rejected rejection) {
+        connection.close();
+        nodes.onClosed(connection, problem, rejection);
+        if (problem != null) {
+            long now = timing.now();
+            locator.onClosed(connection, now);
+            localCalls.onClosed(connection, problem, rejection);
+            watches.onTrouble(connection, true);
+            ticker.ringBy(now + Timing.TICK_SEARCHING);
+        }
+    }
+
+    private void sawEpoch(long seen) {
+        long before = epoch;
+        if (seen > before) {
+            epoch = seen;
+            if (before != 0) {
+                List.copyOf(observers).forEach(observer -> observer.onNewEpoch(seen));
+            }
+        }
+    }
+
+    public void close() {
+        boolean first = !closed;
+        closed = true;
+        watches.endAll(CLOSURE);
+        transactions.close();
+        localCalls.abandon(call -> true, CLOSED);
+        Session.take(backingOff, call -> true).forEach(call -> call.abandon(false, CLOSED));
+        session.abandon(call -> true, CLOSED);
+        session.confirm();
+        for (Connection connection : nodes.connections()) {
+            connection.sayGoodbye();
+            disconnect(connection, null, null);
+        }
+        List.copyOf(observers).forEach(Observer::onClientClosed);
+        observers.clear();
+        if (first) {
+            driver.release();
+        }
+    }
+
+    private final class Replies implements Connection.Listener {
+        @Override
+        public void onReply(Connection connection, Reply reply) {
+            if (reply instanceof Reply.Done done) {
+                nodes.bind();
+                sawEpoch(done.epoch());
+                if (!localCalls.onDone(done) && !watches.onDone(done) && connection == locator.manager()) {
+                    session.onDone(done, connection);
+                }
+            } else if (reply instanceof Reply.Failed failed) {
+                if (!failed.code().retryable()) {
+                    nodes.bind();
+                }
+                sawEpoch(failed.epoch());
+                if (!localCalls.onFailed(failed) && !watches.onFailed(failed) && connection == locator.manager()) {
+                    if (failed.code() == ErrorCode.TIMED_OUT) {
+                        connection.doubtClock();
+                    }
+                    session.onFailed(failed);
+                }
+            } else if (reply instanceof Reply.Changes changes) {
+                watches.onChanges(changes);
+                wake();
+            } else if (reply instanceof Reply.SharedChanges shared) {
+                watches.onChanges(shared);
+                wake();
+            } else if (reply instanceof Reply.WatchProgress progress) {
+                watches.onProgress(connection, progress);
+                wake();
+            } else if (reply instanceof Reply.AnswerTables tables) {
+                session.onTables(tables);
+            } else if (reply instanceof Reply.WatchedTable watched) {
+                watches.onTable(watched);
+            } else if (reply instanceof Reply.WatchEnded ended) {
+                sawEpoch(ended.version().epoch());
+                watches.onEnded(ended);
+                wake();
+            } else if (reply instanceof Reply.SchemaChanged changed) {
+                catalog.learn(changed.schema());
+            } else {
+                onConnectionState(connection, reply, timing.now());
+            }
+        }
+
+        private void onConnectionState(Connection connection, Reply reply, long now) {
+            if (reply instanceof Reply.Pong pong) {
+                sawEpoch(connection.founded() ? pong.epoch() : 0);
+                if (connection == locator.manager()) {
+                    session.onPong(pong);
+                }
+            } else if (reply instanceof Reply.Welcome welcome) {
+                Reply.Rejected rejection = nodes.onWelcome(connection, welcome);
+                if (rejection != null) {
+                    disconnect(connection, rejection.message(), rejection);
+                } else if (locator.isNeedless(connection, now)) {
+                    disconnect(connection, null, null);
+                } else {
+                    locator.onWelcome(connection, now);
+                }
+            } else if (reply instanceof Reply.Rejected rejected) {
+                Reply.Rejected rejection = OldNodes.explain(rejected);
+                disconnect(connection, rejection.message(), rejection);
+            } else if (reply instanceof Reply.Attached attached) {
+                nodes.bind();
+                sawEpoch(attached.session().epoch());
+                if (locator.onAttached(connection, attached)) {
+                    transactions.onFailover();
+                    session.onAttached(connection, attached);
+                }
+            } else if (reply instanceof Reply.Detached detached && connection.founded()) {
+                sawEpoch(detached.epoch());
+                locator.onDetached(connection, detached, now);
+                if (connection.node.isDetour) {
+                    disconnect(connection, null, null);
+                }
+                ticker.ringBy(now + Timing.TICK_SEARCHING);
+            }
+        }
+
+        @Override
+        public void onRoom(Connection connection) {
+            session.sendWhatFits();
+        }
+
+        @Override
+        public void onBroken(Connection connection, String reason) {
+            disconnect(connection, reason, null);
+        }
+    }
+}

@@ -1,0 +1,308 @@
+package io.twinlog.client.internal;
+
+import io.twinlog.client.port.Driver;
+import io.twinlog.client.port.Link;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Command.ProgramRef;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.wire.Wire;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One connection: its hello, its prepared programs, and whether the node at its end is still answering. */
+final class Connection implements Link.Listener {
+    static final String NO_WELCOME =
+            "it does not answer a hello, so it is frozen, out of reach, or an HTTP address and not a seat's";
+
+    /** With less time left than this, a call gets a stamp of its own, so that it loses nothing to rounding. */
+    private static final long LITTLE_TIME = 20 * Timing.MS;
+
+    interface Listener {
+        void onRoom(Connection connection);
+
+        void onReply(Connection connection, Reply reply);
+
+        void onBroken(Connection connection, String reason);
+    }
+
+    final Node node;
+    final long openedAt;
+    /** The latest attach sent here. An answer to an earlier one is out of date. */
+    long attachAttempt;
+
+    /** Whether that attach has not been granted. A node of 0.6 then grants it unasked if it becomes the lock manager. */
+    boolean attachStands;
+
+    /** Whether it was sent only for that, and its refusal has yet to come. */
+    boolean expectsRefusal;
+
+    long attachSentAt;
+    long attachAllowedAt;
+    int localCalls;
+    int watches;
+    long lastUsed;
+    /** About how many clients the node has. */
+    int clientCount;
+
+    private final Timing timing;
+    private final Listener listener;
+    private final Link link;
+    private final IdentityHashMap<Statement, ProgramRef> prepared = new IdentityHashMap<>();
+    /** Nothing follows the hello until the node is known to be of the right cluster. */
+    private final List<Runnable> held = new ArrayList<>();
+
+    private final NodeClock clock = new NodeClock();
+    /** The moment from which the node counts the timeouts of the next calls. */
+    private long stampedAt = -Timing.MS;
+
+    private boolean wantsClock;
+    /** The last that this node has sent, to which its next edit applies. */
+    private Schema schema = Schema.EMPTY;
+
+    private int preparedBytes;
+    private int preparedSteps;
+    private boolean welcomed;
+    private boolean founded;
+    private long lastHeard;
+    private long lastPinged;
+    private long lastCalled;
+
+    /** The calls for the lock manager that were sent here, and how many the node allows. One of 0.5.0 sets no limit. */
+    private long creditUsed;
+
+    private long credit = Long.MAX_VALUE;
+    private boolean pingUnanswered = true;
+    private long leastRoundTrip = Timing.NEVER;
+
+    Connection(Node node, Driver driver, Timing timing, Request.Hello hello, Listener listener) {
+        this.node = node;
+        this.timing = timing;
+        this.listener = listener;
+        openedAt = timing.now();
+        lastUsed = openedAt;
+        lastPinged = lastUsed;
+        link = node.isDetour ? driver.detour(node.address, this) : driver.connect(node.address, this);
+        link.send(hello);
+    }
+
+    void welcome(boolean inCluster) {
+        wantsClock |= !welcomed;
+        welcomed = true;
+        founded = inCluster;
+        held.forEach(Runnable::run);
+        held.clear();
+    }
+
+    Schema schema() {
+        return schema;
+    }
+
+    boolean welcomed() {
+        return welcomed;
+    }
+
+    /** The node has said which cluster it is in. One that had none then must be asked again, on a new connection. */
+    boolean founded() {
+        return founded;
+    }
+
+    void send(Request request) {
+        if (welcomed) {
+            link.send(request);
+        } else {
+            held.add(() -> link.send(request));
+        }
+    }
+
+    /** Sends a call that must not begin to run once {@code runBy} has come. One that is held until then is not sent. */
+    void call(long sequence, long runBy, long epoch, Request.@Nullable FirstSent firstSent, Command command) {
+        if (welcomed) {
+            lastCalled = timing.recent();
+            creditUsed += command instanceof Command.Local || command instanceof Command.RenewLease ? 0 : 1;
+            link.send(new Request.Call(sequence, stampAndTimeoutMs(runBy), epoch, firstSent, command));
+        } else {
+            held.add(() -> {
+                if (timing.now() < runBy) {
+                    call(sequence, runBy, epoch, firstSent, command);
+                } else {
+                    listener.onReply(this, Call.tooLate(sequence));
+                }
+            });
+        }
+    }
+
+    /** A node that has not yet told its time counts from when it takes the call. */
+    private int stampAndTimeoutMs(long runBy) {
+        long now = timing.recent();
+        long left = runBy - now;
+        if (left <= 0) {
+            return 0;
+        } else if (!clock.isKnown()) {
+            return (int) Math.max(1, left / Timing.MS);
+        } else if (left < LITTLE_TIME) {
+            stamp(runBy - (left / Timing.MS + 1) * Timing.MS);
+        } else if (now - stampedAt >= Timing.MS) {
+            stamp(now);
+        }
+        return (int) ((runBy - stampedAt) / Timing.MS);
+    }
+
+    private void stamp(long time) {
+        stampedAt = time;
+        link.send(new Request.SentAt(clock.microsAt(time)));
+    }
+
+    /** The last reading of the node's clock may have been delayed, which makes calls seem older than they are. */
+    void doubtClock() {
+        wantsClock = true;
+    }
+
+    boolean hasCredit() {
+        return creditUsed < credit;
+    }
+
+    boolean hasRoom() {
+        return link.hasRoom();
+    }
+
+    /** Any node that was asked to attach this client may be keeping a record of it. */
+    void sayGoodbye() {
+        if (attachAttempt != 0) {
+            send(new Request.Goodbye());
+        }
+    }
+
+    /** Once the connection has no room for more, programs travel whole with each call. */
+    ProgramRef prepare(Statement statement) {
+        ProgramRef program = prepared.get(statement);
+        if (program != null) {
+            return program;
+        }
+        int id = prepared.size() + 1;
+        if (id >= Limits.PREPARED_PROGRAMS_PER_CONNECTION
+                || statement.steps() > Limits.PREPARED_STEPS_PER_CONNECTION - preparedSteps
+                || statement.bytes() > Wire.PREPARED_BYTES_PER_CONNECTION - preparedBytes) {
+            return statement.inline();
+        }
+        program = new ProgramRef(id, null);
+        prepared.put(statement, program);
+        preparedBytes += statement.bytes();
+        preparedSteps += statement.steps();
+        send(new Request.Prepare(id, statement.program()));
+        return program;
+    }
+
+    /** Even a busy connection pings now and then, because the answer brings the disk log's position. */
+    void pingIfDue(long now, boolean awaitsLockManager) {
+        long always = Timing.PING_ALWAYS + 5 * timing.crowdDelay();
+        long quiet = always;
+        if (localCalls > 0 || watches > 0) {
+            quiet = (localCalls > 0 ? pauseWhileWaiting() : Timing.PING_WHEN_WATCHING) + timing.crowdDelay() / 2;
+        }
+        if (awaitsLockManager) {
+            // A crowd is told of a successor unasked, and its pings would be most of that one's work.
+            quiet = Math.min(quiet, pauseWhileWaiting() + 2 * timing.crowdDelay());
+        }
+        boolean due = now - lastHeard >= quiet || now - lastPinged >= always;
+        if (!pingUnanswered && (due || (wantsClock && clock.isKnown()))) {
+            wantsClock = false;
+            clock.onAsked(now);
+            pingUnanswered = true;
+            lastPinged = now;
+            send(new Request.Ping());
+        }
+    }
+
+    /** It doubles with each pong, so that clients whose calls wait in a queue do not add to the node's load. */
+    private long pauseWhileWaiting() {
+        return Math.max(Timing.PING_WHEN_WAITING, Math.min(lastPinged - lastCalled, Timing.PING_WHEN_WATCHING));
+    }
+
+    long lastHeard() {
+        return lastHeard;
+    }
+
+    boolean pingUnanswered() {
+        return pingUnanswered;
+    }
+
+    /** How long the node has owed an answer, beyond what its distance explains. */
+    long silence(long now) {
+        return pingUnanswered ? now - lastPinged - (leastRoundTrip == Timing.NEVER ? 0 : leastRoundTrip) : 0;
+    }
+
+    /** Whether a new connection would do better. */
+    boolean isHopeless(long now) {
+        return silence(now)
+                >= (!welcomed && link.mayBeQueued()
+                        ? Timing.GIVE_UP_HANDSHAKE
+                        : Timing.GIVE_UP + 3 * timing.crowdDelay());
+    }
+
+    boolean isWell(long now) {
+        return founded && !suspect(now);
+    }
+
+    boolean suspect(long now) {
+        return silence(now) >= Timing.SUSPECT;
+    }
+
+    void close() {
+        link.close();
+    }
+
+    @Override
+    public void onReply(Reply reply) {
+        lastHeard = timing.recent();
+        if (pingUnanswered) {
+            pingUnanswered = false;
+            leastRoundTrip = Math.min(leastRoundTrip, timing.now() - lastPinged);
+        }
+        if (reply instanceof Reply.Clock reading) {
+            clock.onReading(reading.nodeMicros(), timing.now());
+        } else if (reply instanceof Reply.Credit granted) {
+            credit = granted.calls();
+            listener.onRoom(this);
+        } else if (reply instanceof Reply.ClientCount count) {
+            clientCount = count.clients();
+        } else if (reply instanceof Reply.Unprepared refused) {
+            prepared.replaceAll(
+                    (statement, program) -> program.preparedId() == refused.id() ? statement.inline() : program);
+        } else {
+            listener.onReply(this, withWholeSchema(reply));
+        }
+    }
+
+    private Reply withWholeSchema(Reply reply) {
+        if (reply instanceof Reply.SchemaChanged changed) {
+            schema = changed.schema();
+        } else if (reply instanceof Reply.SchemaEdited edited) {
+            schema = edited.edit().applyTo(schema);
+            return new Reply.SchemaChanged(schema);
+        }
+        return reply;
+    }
+
+    @Override
+    public void onRoom() {
+        listener.onRoom(this);
+    }
+
+    @Override
+    public void onProgress() {
+        if (welcomed) {
+            lastHeard = timing.now();
+            pingUnanswered = false;
+        }
+    }
+
+    @Override
+    public void onClosed(String reason) {
+        listener.onBroken(this, reason);
+    }
+}

@@ -1,0 +1,199 @@
+package io.twinlog.client.internal;
+
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Reply;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that any node can answer: reads, and an operator's requests. */
+final class LocalCalls {
+    private final Timing timing;
+    private final Nodes nodes;
+    private final Locator locator;
+    private final Catalog catalog;
+    private final LongSupplier sequences;
+    private final Session session;
+    private final BiConsumer<Call, Reply.Failed> onRefused;
+    private final SentCalls inFlight = new SentCalls();
+
+    LocalCalls(
+            Timing timing,
+            Nodes nodes,
+            Locator locator,
+            Catalog catalog,
+            LongSupplier sequences,
+            Session session,
+            BiConsumer<Call, Reply.Failed> onRefused) {
+        this.timing = timing;
+        this.nodes = nodes;
+        this.locator = locator;
+        this.catalog = catalog;
+        this.sequences = sequences;
+        this.session = session;
+        this.onRefused = onRefused;
+    }
+
+    boolean waiting() {
+        return !inFlight.isEmpty();
+    }
+
+    void submit(Call call) {
+        long now = timing.recent();
+        if (now >= call.runBy()) {
+            call.drop();
+            return;
+        } else if (call.asksLateNames()) {
+            session.holdConfirmations();
+        }
+        String chosen = call.node;
+        Connection connection = chosen != null ? nodes.connect(nodes.at(chosen)) : anyNodeFor(call, now);
+        if (connection == null) {
+            Reply.Rejected rejection = nodes.finalRejection();
+            goElsewhere(
+                    call,
+                    rejection != null
+                            ? new Reply.Failed(0, 0, rejection.code(), rejection.message())
+                            : unavailable("no node is answering" + nodes.problems()));
+        } else if (connection.localCalls >= Session.MOST_CALLS) {
+            onRefused.accept(call, new Reply.Failed(0, 0, ErrorCode.OVERLOADED, "too many reads are in flight"));
+        } else {
+            call.sequence = sequences.getAsLong();
+            call.connection = connection;
+            call.sentUnder = catalog.newest();
+            call.sentAt = now;
+            call.sendOn(connection, canMove(call) ? Math.min(call.runBy(), now + Timing.READ_PATIENCE) : call.runBy());
+            inFlight.add(call);
+            connection.localCalls++;
+            connection.lastUsed = now;
+        }
+    }
+
+    private @Nullable Connection anyNodeFor(Call call, long now) {
+        Connection best = (call.command instanceof Command.Read read && read.stale()) || call.asksLateNames()
+                ? nodes.staleReader(now, call.tried)
+                : nodes.reader(now, call.tried);
+        return call.prefersFollower && best != null && best == locator.manager()
+                ? nodes.readerBesides(best, now)
+                : best;
+    }
+
+    private static boolean canMove(Call call) {
+        return call.node == null && (call.command instanceof Command.Read || call.asksLateNames());
+    }
+
+    private void goElsewhere(Call call, Reply.Failed why) {
+        if (call.node != null || timing.recent() - Timing.LATE_NAMES >= call.namesForgottenAt) {
+            call.failed(why);
+        } else if (call.command instanceof Command.Read read
+                && (!read.stale() || call.prefersFollower || why.code() == ErrorCode.TIMED_OUT)) {
+            call.command = new Command.Run(read.program(), read.arguments());
+            call.lastRefusal = why.code() == ErrorCode.TIMED_OUT ? why : call.lastRefusal;
+            session.submit(call);
+        } else if (canMove(call) && hasNodeLeft(call)) {
+            call.lastRefusal = why;
+            submit(call);
+        } else {
+            call.tried = Tried.NONE;
+            call.connection = null;
+            onRefused.accept(call, why);
+        }
+    }
+
+    /** A stale read must work without a lock manager, so it goes round the nodes instead. */
+    private boolean hasNodeLeft(Call staleRead) {
+        if (staleRead.connection == null || staleRead.tried.has(staleRead.connection.node)) {
+            return false;
+        }
+        staleRead.tried = staleRead.tried.and(staleRead.connection.node);
+        return nodes.staleReader(timing.recent(), staleRead.tried) != null;
+    }
+
+    /** Returns whether the answer was to one of these calls. */
+    boolean onDone(Reply.Done done) {
+        Call sent = settle(done.sequence());
+        if (sent != null) {
+            sent.done(done, sent.namesOf(done, connectionOf(sent).schema(), catalog));
+        }
+        return sent != null;
+    }
+
+    boolean onFailed(Reply.Failed failed) {
+        Call sent = settle(failed.sequence());
+        if (sent == null) {
+            return false;
+        }
+        ErrorCode code = failed.code();
+        if (sent.command instanceof Command.Admin) {
+            sent.failed(failed);
+        } else if (code == ErrorCode.UNAVAILABLE && sent.asksLateNames()) {
+            if (connectionOf(sent) == locator.manager()) {
+                sent.namesForgottenAt = Math.min(sent.namesForgottenAt, timing.recent());
+            }
+            goElsewhere(sent, failed);
+        } else if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.TIMED_OUT) {
+            connectionOf(sent).doubtClock();
+            connectionOf(sent).node.avoidForReadsUntil = timing.now() + Timing.AVOID_READER;
+            goElsewhere(sent, failed);
+        } else {
+            onRefused.accept(sent, failed);
+        }
+        return true;
+    }
+
+    private @Nullable Call settle(long sequence) {
+        Call sent = inFlight.remove(sequence);
+        if (sent != null) {
+            connectionOf(sent).localCalls--;
+        }
+        return sent;
+    }
+
+    void onSuspect(Connection connection) {
+        for (Call sent : take(each -> each.connection == connection && canMove(each))) {
+            goElsewhere(sent, unavailable(connection.node.address + " is not answering"));
+        }
+    }
+
+    void onClosed(Connection connection, String problem, Reply.@Nullable Rejected rejection) {
+        String why = connection.node.address + ": " + problem;
+        for (Call sent : take(each -> each.connection == connection)) {
+            if (connection.welcomed() && sent.hasEffect) {
+                sent.abandon(true, why);
+            } else if (rejection != null && sent.node != null) {
+                sent.fail(rejection.code(), why);
+            } else if (sent.node != null && !connection.welcomed() && connection.openedAt < sent.sentAt) {
+                // The attempt to connect is older than the call, and may have met a cut that has since healed.
+                submit(sent);
+            } else {
+                goElsewhere(sent, unavailable(why));
+            }
+        }
+    }
+
+    void abandon(Predicate<Call> which, String why) {
+        for (Call sent : take(which)) {
+            boolean hasLeft = connectionOf(sent).welcomed();
+            String asked = connectionOf(sent).node.address + (hasLeft ? "" : ": " + Connection.NO_WELCOME);
+            sent.abandon(hasLeft, why + " (asked " + asked + ")");
+        }
+    }
+
+    private List<Call> take(Predicate<Call> which) {
+        List<Call> taken = inFlight.matching(which);
+        taken.forEach(call -> settle(call.sequence));
+        return taken;
+    }
+
+    private static Connection connectionOf(Call sent) {
+        return Objects.requireNonNull(sent.connection);
+    }
+
+    private static Reply.Failed unavailable(String why) {
+        return new Reply.Failed(0, 0, ErrorCode.UNAVAILABLE, why);
+    }
+}

@@ -1,0 +1,87 @@
+package io.twinlog.cluster.disklog;
+
+import io.twinlog.cluster.messages.Charter;
+import io.twinlog.cluster.messages.Lineage;
+import io.twinlog.cluster.messages.Roster;
+import io.twinlog.cluster.messages.Sighting;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.raft.Ballot;
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Entry;
+import io.twinlog.raft.RaftLog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a node reads from its two stores before it takes part in the disk log.
+ *
+ * @param restoredLevel the feature level in its {@link RestoreMark}, or zero if it has none
+ * @param epochAbove see {@link LogKeys#EPOCH_ABOVE}; zero if there is none
+ * @param logStart the stored entries begin after this
+ * @param tail the stored entries after the applied one, or null if the stored log does not lead up to that
+ * @param tailIsPartial whether the tail is only the beginning of more than fits in memory. Then all of it may be applied
+ * @param condemnedDisk the id of a disk whose tables were found to differ from a majority's, or zero
+ * @param suspectBoot see {@link LogKeys#SUSPECT}; zero if there is none
+ */
+record DiskImage(
+        @Nullable Identity identity,
+        int restoredLevel,
+        long epochAbove,
+        Ballot ballot,
+        long flushCount,
+        long commitIndex,
+        @Nullable Fork fork,
+        List<Sighting> sightings,
+        LogMark logStart,
+        LogMark applied,
+        DiskTables.@Nullable Header header,
+        List<StoredRow> engineState,
+        @Nullable List<Entry> tail,
+        boolean tailIsPartial,
+        long condemnedDisk,
+        long suspectBoot) {
+
+    List<Entry> entries() {
+        return tail == null ? List.of() : tail;
+    }
+
+    /** Tells one backup from another. Zero is kept for a cluster that started empty. */
+    long fingerprint() {
+        return ((header == null ? 0 : header.clusterId()) + 2 * applied.index()) | 1;
+    }
+
+    RaftLog log(Charter charter) {
+        return new RaftLog(applied.position(), headerFor(charter).configuration(), entries(), commitIndex);
+    }
+
+    Lineage lineage(Charter charter) {
+        return DiskTables.lineage(headerFor(charter).lineage(applied.position()), log(charter));
+    }
+
+    /**
+     * The header that is stored with the tables. Empty or restored tables have none of this cluster, and get a new one.
+     */
+    DiskTables.Header headerFor(Charter charter) {
+        return header != null && header.clusterId() == charter.clusterId()
+                ? header
+                : new DiskTables.Header(
+                        charter.clusterId(),
+                        Configuration.of(charter.founders()),
+                        Roster.first(charter.seats()),
+                        List.of(),
+                        List.of(),
+                        Lineage.Mark.NONE,
+                        List.of());
+    }
+
+    /** Why the two stores cannot belong together, or null. */
+    @Nullable
+    String mismatch(Charter charter) {
+        if (applied.index() < logStart.index()) {
+            return "its tables end at entry " + applied.index() + ", but its log starts after " + logStart.index();
+        }
+        boolean ours =
+                header == null || header.clusterId() == charter.clusterId() || fingerprint() == charter.restoredFrom();
+        return ours ? null : "its tables are those of another cluster";
+    }
+}

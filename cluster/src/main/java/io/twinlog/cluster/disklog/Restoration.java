@@ -1,0 +1,46 @@
+package io.twinlog.cluster.disklog;
+
+import io.twinlog.cluster.DiskMachine;
+import io.twinlog.cluster.membership.Context;
+import io.twinlog.ports.NodeLog;
+import io.twinlog.ports.WriteBatch;
+import org.slf4j.Logger;
+
+/** Turns a folder with a {@link RestoreMark} into a blank one that keeps its tables. A crash half way only repeats it. */
+final class Restoration {
+    private static final Logger LOG = NodeLog.of(Restoration.class);
+
+    private final Context context;
+    private final Tally tally;
+    private final DiskMachine machine;
+    private final Life life;
+
+    Restoration(Context context, Tally tally, DiskMachine machine, Life life) {
+        this.tally = tally;
+        this.context = context;
+        this.machine = machine;
+        this.life = life;
+    }
+
+    void prepare(DiskImage image, Runnable reopen) {
+        if (image.identity() == null || image.identity().charter() == null) {
+            makeBlank(image, reopen);
+            return;
+        }
+        WriteBatch effects = new WriteBatch();
+        machine.survive(image.engineState(), image.applied().index(), effects);
+        context.ports.tableStore().write(effects, true, life.during(() -> makeBlank(image, reopen)));
+    }
+
+    private void makeBlank(DiskImage image, Runnable reopen) {
+        LOG.info(
+                "This folder starts a new cluster from its tables, as of entry {}",
+                image.applied().index());
+        Identity identity = Identity.blank(context.newId(), image.fingerprint()).atLeastAt(context.levels.current());
+        tally.vouchFor(identity, 0);
+        WriteBatch blank = new WriteBatch()
+                .deleteRange(new byte[] {0}, LogKeys.ENTRIES_END)
+                .put(LogKeys.IDENTITY, identity.encode());
+        context.ports.logStore().write(RestoreMark.withEpochAbove(blank, image.epochAbove()), true, reopen);
+    }
+}

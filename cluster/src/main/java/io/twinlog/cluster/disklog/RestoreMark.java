@@ -1,0 +1,55 @@
+package io.twinlog.cluster.disklog;
+
+import io.twinlog.ports.WriteBatch;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+
+/**
+ * Tells a node that its folder is to start a new cluster. Written, with sync, to the log store of a stopped node.
+ *
+ * <p>Beside a table store that came from a backup, it makes a restored folder. In the folder of the one surviving node
+ * of a cluster, it also makes the node apply all of its own log first. Either way the node then founds a cluster, at a
+ * higher epoch, with those seats of its list that hold the very same tables: a survivor must be listed alone.
+ */
+public final class RestoreMark {
+    private RestoreMark() {}
+
+    /** @param level the feature level of the tables */
+    public static WriteBatch batch(int level) {
+        return new WriteBatch().put(LogKeys.RESTORE_MARK, new byte[] {(byte) level});
+    }
+
+    /** Adds the operator's bound on the epochs that have been used, or zero, to a batch for the log store. */
+    public static WriteBatch withEpochAbove(WriteBatch batch, long bound) {
+        return batch.put(LogKeys.EPOCH_ABOVE, new ByteSink().writeLong(bound).toByteArray());
+    }
+
+    /** Where a table store says how much of the log it holds. */
+    public static byte[] appliedKey() {
+        return DiskTables.APPLIED.clone();
+    }
+
+    /** Reads the value under {@link #appliedKey}. */
+    public static long appliedIndex(byte[] value) {
+        return LogMark.read(new ByteSource(value)).index();
+    }
+
+    /** Where a table store says which cluster it is of. */
+    public static byte[] headerKey() {
+        return DiskTables.HEADER.clone();
+    }
+
+    /** The value under {@link #headerKey} for tables that a restore has changed, so that they do not pass for the backup's own. */
+    public static byte[] headerOfChanged(byte[] header) {
+        ByteSource in = new ByteSource(header);
+        return new ByteSink()
+                .writeLong(~in.readLong())
+                .writeRaw(header, Long.BYTES, header.length - Long.BYTES)
+                .toByteArray();
+    }
+
+    /** Where a log store holds an entry. */
+    public static byte[] entryKey(long index) {
+        return LogKeys.entry(index);
+    }
+}

@@ -1,0 +1,228 @@
+package io.twinlog.cluster.health;
+
+import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.Pace;
+import io.twinlog.cluster.membership.Peer;
+import io.twinlog.cluster.membership.Peers;
+import io.twinlog.cluster.membership.ProbedPath;
+import io.twinlog.cluster.messages.PeerMessage.LargeProbe;
+import io.twinlog.cluster.messages.PeerMessage.LinkTrial;
+import io.twinlog.cluster.messages.PeerMessage.Probe;
+import io.twinlog.cluster.messages.PeerMessage.ProbeReply;
+import io.twinlog.cluster.messages.Vitals;
+import io.twinlog.ports.Lane;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Times the network and this node's own loop. A leader probes its followers now and then. If anything looks slow
+ * it calls an <em>examination</em>, during which all nodes probe each other, and wake often enough to know when their own
+ * loops were away. {@link Checkup} judges the results.
+ */
+public final class Probes {
+    /** Makes a large probe longer than one Ethernet packet. */
+    private static final byte[] PADDING = new byte[2 << 10];
+
+    final LoopWatch loop;
+
+    private final Context context;
+    private final Peers peers;
+    private final Pace pace;
+    private long examinedUntil = Peer.NEVER;
+    private long examinedSince;
+    private long slowAt = Peer.NEVER;
+    private long largeSentAt = Peer.NEVER;
+    private long dueAt = Long.MAX_VALUE;
+
+    /** From zero to one, and new for each round. */
+    private double luck;
+
+    private @Nullable Trial trial;
+
+    /** This follower's burst to the others, which is timed at each answer. */
+    private record Trial(String leader, long sentAt, int bytesEach, Set<String> answered) {}
+
+    Probes(Context context, Peers peers) {
+        this.context = context;
+        this.peers = peers;
+        this.pace = context.pace;
+        this.loop = new LoopWatch(pace, context.ports.random());
+    }
+
+    boolean examining() {
+        return context.now() < examinedUntil;
+    }
+
+    /** For how long the present examination has lasted. */
+    long examinedFor() {
+        return examining() ? context.now() - examinedSince : 0;
+    }
+
+    /** When a probe or this node's loop was last slow enough to deserve a closer look. */
+    long slowAt() {
+        return Math.max(slowAt, loop.lateAt());
+    }
+
+    /** Begins an examination, or makes it last a little longer. */
+    void examine() {
+        long now = context.now();
+        if (!examining()) {
+            examinedSince = now;
+            dueAt = now;
+            loop.begin(now);
+            peers.seated().forEach(peer -> peer.path.forgetTimings());
+        }
+        examinedUntil = now + 2 * pace.silence();
+    }
+
+    /**
+     * To be called on every pass of the loop. Returns whether a round of probes is due.
+     *
+     * @param pause between rounds outside an examination; zero for none
+     */
+    boolean poll(long pause, long now) {
+        if (now >= examinedUntil) {
+            dueAt = pause == 0 ? Long.MAX_VALUE : Math.min(dueAt, now + uneven(pause));
+        } else {
+            long absence = loop.poll(now);
+            if (absence > 0) {
+                peers.seated().forEach(peer -> peer.path.onLoopAway(absence));
+            }
+        }
+        return now >= dueAt;
+    }
+
+    long nextDeadline(long now) {
+        return now < examinedUntil ? Math.min(dueAt, loop.nextDeadline(now)) : dueAt;
+    }
+
+    void sendRound(Probe probe) {
+        long now = probe.sentAt();
+        slowAt = now - dueAt > pace.sluggish() ? now : slowAt;
+        boolean large = now - largeSentAt >= pace.calm();
+        for (Peer peer : peers.present()) {
+            peer.path.onSent(now);
+            context.send(peer.seat, Lane.CONTROL, probe);
+            if (large) {
+                sendLarge(peer, now);
+            }
+        }
+        largeSentAt = large ? now : largeSentAt;
+        luck = context.ports.random().nextDouble();
+        dueAt = examining() ? now + uneven(pauseFor(4, pace.heartbeat() * 7 / 16)) : Long.MAX_VALUE;
+    }
+
+    /** A loss shows only in a probe that it hits. So with fewer peers than these, the pause is shorter in proportion. */
+    long pauseFor(int peerCount, long pause) {
+        return pause * Math.clamp(context.roster().seats().size() - 1L, 2, peerCount) / peerCount;
+    }
+
+    /** An uneven pause keeps the rounds out of step with a processor that is rationed by the clock. */
+    private long uneven(long pause) {
+        return (long) (pause * (0.75 + luck / 2));
+    }
+
+    /** A path may drop only full packets. These go on a connection of their own, so that the others still pass. */
+    private void sendLarge(Peer peer, long now) {
+        if (peer.path.owesLargeAnswer && now - largeSentAt < pace.patience()) {
+            peer.path.roundTrips.add(now, now - largeSentAt);
+            slowAt = now;
+        }
+        peer.path.owesLargeAnswer = true;
+        context.send(peer.seat, Lane.BULK, new LargeProbe(now, false, PADDING));
+    }
+
+    public void onLargeProbe(String from, LargeProbe probe) {
+        Trial running = trial;
+        if (!probe.answer()) {
+            context.send(from, Lane.BULK, new LargeProbe(probe.sentAt(), true, PADDING));
+        } else if (probe.sentAt() == largeSentAt) {
+            peers.get(from).path.owesLargeAnswer = false;
+        } else if (running != null && probe.sentAt() == running.sentAt && running.answered.add(from)) {
+            long nanos = Math.max(1, context.now() - running.sentAt);
+            context.send(
+                    running.leader, Lane.CONTROL, new LinkTrial(running.answered.size() * running.bytesEach, nanos));
+        }
+    }
+
+    public void onLinkTrial(String from, LinkTrial order) {
+        if (order.nanos() > 0) {
+            ProbedPath path = peers.get(from).path;
+            path.triedBytesPerNano = Math.max(path.triedBytesPerNano, order.bytes() / (double) order.nanos());
+            return;
+        }
+        List<Peer> others =
+                peers.present().stream().filter(peer -> !peer.seat.equals(from)).toList();
+        byte[] share = new byte[Math.min(order.bytes(), LinkTrial.MOST_BYTES) / Math.max(1, others.size())];
+        // The trial is dated a nanosecond early, so that its replies are not taken for those of this pass's ordinary
+        // probes.
+        trial = new Trial(from, context.now() - 1, share.length, new HashSet<>());
+        LargeProbe burst = new LargeProbe(trial.sentAt, false, share);
+        others.forEach(peer -> context.send(peer.seat, Lane.BULK, burst));
+    }
+
+    void onProbe(String from, Probe probe) {
+        boolean timed = examining();
+        Vitals vitals = probe.callsExamination() ? vitalsWithout(from) : null;
+        long away = timed ? awayNanos() : 0;
+        context.send(from, Lane.CONTROL, new ProbeReply(probe.sentAt(), timed, away, vitals));
+        if (timed) {
+            // Or the rest of this pass would count as the network's delay.
+            context.ports.network().flush();
+            // On a busy machine the thread often loses its processor just here, to the writers that it wakes.
+            if (awayNanos() - away > pace.glance()) {
+                context.send(from, Lane.CONTROL, new ProbeReply(probe.sentAt(), true, awayNanos(), vitals));
+            }
+        }
+        if (probe.callsExamination()) {
+            examine();
+        }
+    }
+
+    public void onReply(String from, ProbeReply reply) {
+        long now = context.now();
+        ProbedPath path = peers.get(from).path;
+        if (path.take(reply, reply.timed() && examining(), awayNanos(), now)
+                && now - reply.sentAt() > pace.sluggish()) {
+            slowAt = now;
+        }
+    }
+
+    private long awayNanos() {
+        return loop.awayNanos(context.now());
+    }
+
+    private @Nullable Vitals vitalsWithout(String leader) {
+        long now = context.now();
+        long since = now - Checkup.SLICES * pace.slice();
+        List<ProbedPath> paths = peers.present().stream()
+                .filter(peer -> !peer.seat.equals(leader) && peer.path.roundTrips.count(now - pace.slice()) > 0)
+                .map(peer -> peer.path)
+                .toList();
+        int needed = context.roster().seats().size() / 2;
+        if (examinedFor() < 2 * pace.slice() || needed == 0 || paths.size() < needed) {
+            return null;
+        }
+        return new Vitals(
+                loop.lateness.usual(since, Long.MAX_VALUE),
+                worstOfBest(needed, paths, path -> path.roundTrips.usual(since, Long.MAX_VALUE)),
+                // A few quiet seconds on lossy links are no proof of health, and nor is the time before a loss began.
+                worstOfBest(
+                        needed,
+                        paths,
+                        path -> Math.max(stallsPerThousand(path, Peer.NEVER), stallsPerThousand(path, since))));
+    }
+
+    long stallsPerThousand(ProbedPath path, long since) {
+        return 1000L
+                * path.roundTrips.stalls(since, 2 * pace.sluggish()).size()
+                / Math.max(1, path.roundTrips.count(since));
+    }
+
+    private static long worstOfBest(int count, List<ProbedPath> paths, ToLongFunction<ProbedPath> measure) {
+        return paths.stream().mapToLong(measure).sorted().toArray()[count - 1];
+    }
+}

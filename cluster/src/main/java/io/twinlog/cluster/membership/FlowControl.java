@@ -1,0 +1,211 @@
+package io.twinlog.cluster.membership;
+
+import io.twinlog.cluster.ClusterSettings.Links;
+import io.twinlog.cluster.LogFlow;
+import io.twinlog.raft.Flow;
+import io.twinlog.raft.Progress;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The one controller of the memory log's flow, for one leader's term. It times each entry from its proposal to its commit.
+ * From that alone it sets how much may be uncommitted, when entries are proposed, and how they travel. A commit needs only
+ * the quickest majority, so a slow minority shows only in the {@link FollowerThrottle}.
+ */
+public final class FlowControl implements LogFlow {
+    private static final long LEAST_WINDOW_BYTES = 64 << 10;
+
+    /** A window that no commit confirms fades by this much in each period, so one pause does not close it. */
+    private static final double FADING = 0.85;
+
+    /** The window holds this many times what is on its way with no queue, which lets the rate grow. */
+    private static final double GAIN = 4.0 / 3;
+
+    /** Bytes that cross between racks count this many times. */
+    private static final int RACK_WEIGHT = 8;
+
+    /** A relay sends an entry many times over before the last follower has it, so entries are kept small. */
+    private static final int LEAST_RELAYED_BYTES = 16 << 10;
+
+    /** A beat of 300,000 transactions. Each entry costs the leader an acknowledgement from every follower, and its answers. */
+    private static final int MOST_BEAT_BYTES = 128 << 10;
+
+    /** Below this load every follower gets each entry at once. */
+    private static final int LEAST_BATCH_BYTES = 4 << 10;
+
+    private static final int MOST_BATCH_BYTES = 256 << 10;
+
+    /** An entry stays open this long for each answer in the last. A lone caller's round trip takes longer. */
+    private static final long PAUSE_PER_ANSWER_NANOS = 40_000;
+
+    private static final long LONGEST_PAUSE_NANOS = 250_000;
+
+    /**
+     * @param aheadBytes what was uncommitted when it was proposed
+     * @param aheadNanos for how long the oldest of that had been on its way
+     */
+    private record Proposed(long index, long at, int bytes, long aheadBytes, long aheadNanos) {}
+
+    private final Context context;
+    private final Pace pace;
+    private final FollowerThrottle throttle;
+    private final ArrayDeque<Proposed> uncommitted = new ArrayDeque<>();
+    private long uncommittedBytes;
+    private long pausedUntil = Long.MIN_VALUE;
+
+    /** How long a commit takes with no queue. */
+    private long quickestNanos = Long.MAX_VALUE;
+
+    private long usualNanos;
+
+    private long windowBytes = 4 * LEAST_WINDOW_BYTES;
+    private long periodBegan;
+    private long periodBytes;
+    private double recentBytesPerNano;
+    private long quickAt;
+    private int slowPeriods;
+
+    /** What the leader's link carried, when it last proved narrower than the settings say. */
+    private double narrowBytesPerNano;
+
+    private long narrowAt = Peer.NEVER;
+    private long overloadedAt = Peer.NEVER;
+    private Flow flow = Flow.DIRECT;
+
+    FlowControl(Context context, Supplier<List<Progress>> followers) {
+        this.throttle = new FollowerThrottle(context.pace, followers);
+        this.context = context;
+        this.pace = context.pace;
+        this.periodBegan = context.now();
+        this.quickAt = periodBegan;
+        chooseFlow(0, periodBegan);
+    }
+
+    public Flow flow() {
+        return flow;
+    }
+
+    /** Whether entries queue on their way to the majority. One pause is no queue, however long. */
+    public boolean isQueued() {
+        return slowPeriods > 1 && periodBegan - quickAt > pace.heartbeat();
+    }
+
+    /** When nothing commits at all, the window is out of date. */
+    @Override
+    public long roomBytes() {
+        Proposed oldest = uncommitted.peekFirst();
+        boolean stuck = oldest != null && context.now() - oldest.at > pace.heartbeat() + 2 * usualNanos;
+        return stuck || context.now() < resumesAt() ? -1 : windowBytes - uncommittedBytes;
+    }
+
+    @Override
+    public long resumesAt() {
+        return throttle.resumesAt();
+    }
+
+    @Override
+    public void noteBacklog() {
+        if (!uncommitted.isEmpty()) {
+            throttle.onBacklog(uncommitted.getLast().index, Math.min(quickestNanos, usualNanos), context.now());
+        }
+    }
+
+    @Override
+    public int entryBytes(long beatNanos) {
+        if (usualNanos - quickestNanos > pace.tolerableQueue()) {
+            // On full links, a large entry would keep one relay busy while the others' links stood idle.
+            return flow.relayedBytes();
+        }
+        // Twice the usual, so that a beat that is fuller than most is still one entry.
+        return Math.max(flow.relayedBytes(), (int) Math.min(MOST_BEAT_BYTES, 2 * recentBytesPerNano * beatNanos));
+    }
+
+    /** Every node must wake for each entry. So a small one waits while two are on their way, and for the last one's pause. */
+    @Override
+    public long nextSmallEntryAt() {
+        return uncommitted.size() >= 2 ? Long.MAX_VALUE : pausedUntil;
+    }
+
+    @Override
+    public void noteAnswers(int answers) {
+        pausedUntil = context.now() + Math.min(LONGEST_PAUSE_NANOS, answers * PAUSE_PER_ANSWER_NANOS);
+    }
+
+    void onProposed(long index, int bytes) {
+        long now = context.now();
+        long aheadNanos = uncommitted.isEmpty() ? 0 : now - uncommitted.getFirst().at;
+        uncommitted.add(new Proposed(index, now, bytes, uncommittedBytes, aheadNanos));
+        uncommittedBytes += bytes;
+    }
+
+    void onCommitted(long commitIndex) {
+        if (uncommitted.isEmpty() || uncommitted.getFirst().index > commitIndex) {
+            return;
+        }
+        long now = context.now();
+        throttle.onCommitted(commitIndex, now);
+        long period = now - periodBegan;
+        if (period >= pace.urgent()) {
+            windowBytes = Math.max(LEAST_WINDOW_BYTES, (long)
+                    (windowBytes * Math.pow(FADING, period / (double) pace.urgent())));
+        }
+        while (!uncommitted.isEmpty() && uncommitted.getFirst().index <= commitIndex) {
+            measure(uncommitted.removeFirst(), now);
+        }
+        if (period >= pace.urgent()) {
+            slowPeriods = quickAt >= periodBegan ? 0 : slowPeriods + 1;
+            periodBegan = now + 1;
+            recentBytesPerNano = periodBytes / (double) period;
+            chooseFlow(recentBytesPerNano, now);
+            periodBytes = 0;
+        }
+    }
+
+    private void measure(Proposed entry, long now) {
+        long nanos = Math.max(1, now - entry.at);
+        long carriedBytes = entry.aheadBytes + entry.bytes;
+        uncommittedBytes -= entry.bytes;
+        periodBytes += entry.bytes;
+        usualNanos += usualNanos == 0 ? nanos : (nanos - usualNanos) / 8;
+        quickestNanos = Math.min(nanos, quickestNanos);
+        if (nanos <= quickestNanos + pace.tolerableQueue() || carriedBytes < LEAST_WINDOW_BYTES / 2) {
+            quickAt = now;
+        }
+        // Entries that waited for one late relay commit in a burst, which says nothing of the links. So the rate counts
+        // as no higher than that at which they were proposed.
+        double bytesPerNano = carriedBytes / (double) Math.max(nanos, entry.aheadNanos);
+        // Enough to keep the links busy at this rate. More would queue in the log, where no deadline can drop it.
+        windowBytes = Math.max(windowBytes, (long) (bytesPerNano * (GAIN * quickestNanos + 2 * pace.tolerableQueue())));
+        // With next to nothing ahead of it, a slow commit means that the path itself has become longer.
+        if (entry.aheadBytes <= LEAST_WINDOW_BYTES) {
+            quickestNanos += (nanos - quickestNanos) / 8;
+        }
+    }
+
+    /** Relays cost a hop, so entries go directly while the leader's link has room for all the copies. */
+    private void chooseFlow(double bytesPerNano, long now) {
+        int followers = context.roster().seats().size() - 1;
+        if (isQueued() && !flow.rotating()) {
+            narrowBytesPerNano = bytesPerNano * followers;
+            narrowAt = now;
+        }
+        long setting = context.settings.links().directBytesPerSecond();
+        double allowance = setting / 1e9;
+        if (now - narrowAt < pace.quarantine() / 10) {
+            allowance = Math.min(allowance, narrowBytesPerNano / 2);
+        }
+        boolean acrossRacks = !context.roster().allSeats().stream().allMatch(context.racks::isNear);
+        if (bytesPerNano * followers * (acrossRacks ? RACK_WEIGHT : 1) >= allowance && setting != Links.UNLIMITED) {
+            overloadedAt = now;
+        }
+        if (now - overloadedAt < pace.silence()) {
+            int relayedBytes = Math.max(LEAST_RELAYED_BYTES, (int) (bytesPerNano * pace.notice() / 4));
+            flow = new Flow(true, relayedBytes, usualNanos, 0);
+        } else {
+            boolean busy = bytesPerNano * pace.batch() >= LEAST_BATCH_BYTES;
+            long batchNanos = busy ? Math.min(pace.batch(), (long) (MOST_BATCH_BYTES / bytesPerNano)) : 0;
+            flow = new Flow(false, Integer.MAX_VALUE, usualNanos, batchNanos);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.twinlog.cluster.membership;
+
+import io.twinlog.cluster.messages.PeerMessage.ProbeReply;
+import io.twinlog.cluster.messages.Vitals;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What this node's probes have shown of the network between it and one peer. */
+public final class ProbedPath {
+    private static final int MOST_UNANSWERED = 64;
+
+    /** Round trips, less the time for which the loop at either end was away. */
+    public final Timings roundTrips = new Timings();
+
+    /** For each unanswered probe, by when it was sent: for how long our own loop has been away since. */
+    private final TreeMap<Long, Long> unanswered = new TreeMap<>();
+
+    /** What its link carried at its last trial. */
+    public double triedBytesPerNano;
+
+    /** Whether the last large probe has yet to be answered. */
+    public boolean owesLargeAnswer;
+
+    private @Nullable Vitals vitals;
+    private long repliedAt = Peer.NEVER;
+    private long lastAnswered = Peer.NEVER;
+    private long lastAwayNanos;
+
+    public void onSent(long now) {
+        if (unanswered.size() == MOST_UNANSWERED) {
+            unanswered.pollFirstEntry();
+        }
+        unanswered.put(now, 0L);
+    }
+
+    public void onLoopAway(long nanos) {
+        unanswered.replaceAll((_, away) -> away + nanos);
+    }
+
+    /**
+     * Returns false for a reply that is repeated or overtaken. A repeat may own up to a longer absence than the first.
+     *
+     * @param timed whether both ends were watching their loops, without which a pause would pass for a slow network
+     */
+    public boolean take(ProbeReply reply, boolean timed, long awayNanos, long now) {
+        if (reply.sentAt() == lastAnswered && reply.awayNanos() > lastAwayNanos) {
+            roundTrips.shorten(repliedAt, reply.awayNanos() - lastAwayNanos);
+            lastAwayNanos = reply.awayNanos();
+        }
+        if (!unanswered.containsKey(reply.sentAt())) {
+            return false;
+        }
+        // Earlier probes that are still unanswered were lost with a connection. They are timed as if this reply
+        // answered them too.
+        var settled = unanswered.headMap(reply.sentAt(), true);
+        if (timed) {
+            settled.forEach((sentAt, away) -> roundTrips.add(now, now - sentAt - away - awayNanos - reply.awayNanos()));
+        }
+        settled.clear();
+        vitals = reply.vitals();
+        repliedAt = now;
+        lastAnswered = reply.sentAt();
+        lastAwayNanos = reply.awayNanos();
+        return true;
+    }
+
+    public void forgetTimings() {
+        roundTrips.clear();
+        unanswered.clear();
+    }
+
+    /** What the peer last said of itself; null if it had too little to go by. */
+    public @Nullable Vitals vitals() {
+        return vitals;
+    }
+
+    public long repliedAt() {
+        return repliedAt;
+    }
+
+    /** When the last probe that it answered was sent. */
+    public long lastAnswered() {
+        return lastAnswered;
+    }
+}

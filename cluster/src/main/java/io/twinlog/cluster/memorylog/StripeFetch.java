@@ -1,0 +1,181 @@
+package io.twinlog.cluster.memorylog;
+
+import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.messages.PeerMessage.Declined;
+import io.twinlog.cluster.messages.PeerMessage.Part;
+import io.twinlog.cluster.messages.PeerMessage.Place;
+import io.twinlog.cluster.messages.PeerMessage.Pull;
+import io.twinlog.cluster.messages.PeerMessage.Pulled;
+import io.twinlog.ports.Lane;
+import io.twinlog.raft.Entry;
+import java.util.ArrayDeque;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Pulls one stripe from one source at a time. A reply is acknowledged once it is used, which bounds those that wait here. */
+final class StripeFetch {
+    /** A replica that was sent on to this many others without an answer probably cannot reach any. */
+    private static final int MOST_VAIN_REFERRALS = 3;
+
+    private final Context context;
+    private final ArrayDeque<Pulled> waiting = new ArrayDeque<>();
+
+    @Nullable
+    String source;
+
+    /** What has arrived. */
+    private Place place;
+
+    /** How many entries of the first reply that waits have been taken. */
+    private int entriesTaken;
+
+    private long stream;
+    private int taken;
+    private long askAt;
+    private boolean asked;
+    /** The node that the last source sent us on to. */
+    private @Nullable String referral;
+
+    private int vainReferrals;
+
+    StripeFetch(Context context, Place from) {
+        this.context = context;
+        this.place = from;
+        restart(0);
+    }
+
+    Place place() {
+        return place;
+    }
+
+    boolean hasPartsToCome() {
+        return place.cursor() != null || waiting.stream().anyMatch(reply -> reply.part() != null);
+    }
+
+    /** Whether its next part may yet have to be installed before the next entry. */
+    boolean holdsUpEntries() {
+        return place.cursor() != null && waiting.isEmpty();
+    }
+
+    void add(Pulled pulled) {
+        vainReferrals = 0;
+        referral = null;
+        waiting.add(pulled);
+        place = pulled.to();
+        dropIfUsed(false);
+    }
+
+    /** Its next part, if that is the first of a copy, or shows the tables after this entry. */
+    @Nullable
+    Part takePartAt(long index) {
+        Pulled first = waiting.peekFirst();
+        Part part = first == null || entriesTaken < first.entries().size() ? null : first.part();
+        if (first == null
+                || part == null
+                || (first.from().after() >= 0 && part.position().index() != index)) {
+            return null;
+        }
+        dropIfUsed(true);
+        return part;
+    }
+
+    @Nullable
+    Entry takeEntry(long index) {
+        Pulled first = waiting.peekFirst();
+        if (first == null
+                || entriesTaken == first.entries().size()
+                || first.entries().get(entriesTaken).index() != index) {
+            return null;
+        }
+        Entry entry = first.entries().get(entriesTaken++);
+        dropIfUsed(false);
+        return entry;
+    }
+
+    private void dropIfUsed(boolean partTaken) {
+        Pulled first = waiting.getFirst();
+        if (entriesTaken < first.entries().size() || (first.part() != null && !partTaken)) {
+            return;
+        }
+        waiting.removeFirst();
+        entriesTaken = 0;
+        taken++;
+        asked = false;
+        askAt = context.now();
+        if (first.part() == null && first.entries().isEmpty() && !context.settings.replica()) {
+            // Its source may have lost its seat, and the other stripes wait for these entries.
+            turnTo(null);
+        } else if (first.to().cursor() == null) {
+            // A short pause lets entries gather, so that a busy source is not woken for each.
+            restart(place.after() >= first.applied() ? context.pace.notice() : 0);
+        }
+        if (!waiting.isEmpty()) {
+            // Nothing is ever taken from an empty reply.
+            dropIfUsed(false);
+        }
+    }
+
+    boolean isAnsweredBy(Declined declined) {
+        return declined.stream() == stream;
+    }
+
+    void onDeclined(@Nullable String askInstead) {
+        if (referral != null && !referral.equals(source)) {
+            vainReferrals++;
+        }
+        referral = askInstead;
+        turnTo(askInstead);
+    }
+
+    void turnTo(@Nullable String next) {
+        source = next;
+        restart(next == null ? context.pace.urgent() : 0);
+    }
+
+    void restart(long pause) {
+        stream = context.newId();
+        taken = 0;
+        asked = false;
+        askAt = context.now() + pause;
+    }
+
+    /** Asks if that is due, and returns when it next has work. */
+    long poll(Supplier<@Nullable String> chooseSource, long epoch, long atLeast) {
+        long now = context.now();
+        if (now < askAt) {
+            return askAt;
+        }
+        if (!waiting.isEmpty() && (source == null || asked || taken == 0)) {
+            // This stripe waits for another, so a new stream would only pile up more.
+            return Long.MAX_VALUE;
+        }
+        if (source == null || asked) {
+            source = chooseSource.get();
+            restart(0);
+        }
+        asked = source != null;
+        askAt = now + (asked ? context.pace.patience() : context.pace.urgent());
+        if (source != null) {
+            long revision = context.charter() == null ? -1 : context.roster().revision();
+            context.sendTo(
+                    source,
+                    Lane.CONTROL,
+                    new Pull(
+                            context.settings.self().address(),
+                            stream,
+                            taken,
+                            context.settings.replica(),
+                            revision,
+                            epoch,
+                            atLeast,
+                            place,
+                            context.levels.highestWithPullers(),
+                            vainReferrals >= MOST_VAIN_REFERRALS,
+                            context.settings.replica()
+                                    ? context.roster().epoch().fingerprint()
+                                    : 0,
+                            context.pace.silence()));
+        }
+        return askAt;
+    }
+}

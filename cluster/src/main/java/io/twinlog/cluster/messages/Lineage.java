@@ -1,0 +1,115 @@
+package io.twinlog.cluster.messages;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/**
+ * Tells the histories of two disk logs apart, even if they have the same terms. It lists the latest committed entries that
+ * amend the roster. A history that goes on from restarted nodes begins with such an entry, which names their new processes.
+ *
+ * @param era that of the log's last entry
+ * @param marks every amendment after the first mark, which only says where the list begins. Empty if nothing is known
+ * @param through the last entry that the list covers
+ * @param seating the last amendment of a roster whose seats were changing, however long ago
+ * @param seatings like {@code marks}, but it never drops one, and gains only those that were the {@code seating}
+ */
+public record Lineage(long era, List<Mark> marks, long through, Mark seating, List<Mark> seatings) {
+    public static final Lineage UNKNOWN = new Lineage(0, List.of(), 0, Mark.NONE, List.of());
+
+    private static final int MOST_MARKS = 32;
+
+    public record Mark(long index, int fingerprint) {
+        public static final Mark NONE = new Mark(0, 0);
+
+        public void write(ByteSink out) {
+            out.writeVarLong(index).writeInt(fingerprint);
+        }
+
+        public static Mark read(ByteSource in) {
+            return new Mark(in.readVarLong(), in.readInt());
+        }
+    }
+
+    /** Release 0.5 kept no seatings, but its marks include the latest. */
+    public Lineage {
+        seatings = seatings.isEmpty() ? marks : seatings;
+    }
+
+    public Lineage followedBy(Mark next, boolean changesSeats) {
+        List<Mark> latest = append(marks.subList(marks.size() / MOST_MARKS, marks.size()), next);
+        return changesSeats
+                ? new Lineage(era, latest, next.index(), next, append(seatings, next))
+                : new Lineage(era, latest, next.index(), seating, seatings);
+    }
+
+    private static List<Mark> append(List<Mark> marks, Mark next) {
+        return Stream.concat(marks.stream(), Stream.of(next)).toList();
+    }
+
+    public boolean isKnown() {
+        return !marks.isEmpty();
+    }
+
+    /** Histories of two eras may differ on an operator's word, and are not compared here. */
+    public boolean contradicts(Lineage other) {
+        return !sharedRange(other).equals(other.sharedRange(this));
+    }
+
+    /** The first entry that is known to differ between the two histories. */
+    public OptionalLong firstContradiction(Lineage other) {
+        List<Mark> ours = sharedRange(other);
+        List<Mark> theirs = other.sharedRange(this);
+        return Stream.concat(ours.stream(), theirs.stream())
+                .filter(mark -> !ours.contains(mark) || !theirs.contains(mark))
+                .mapToLong(Mark::index)
+                .min();
+    }
+
+    /** Whether the other history has this one's latest roster too. */
+    public boolean sharesRosterWith(Lineage other) {
+        return marks.size() <= 1 || other.marks.contains(marks.getLast());
+    }
+
+    /** Whether the other history, as far as it is committed, lacks this one's latest change of seats. */
+    public boolean changedSeatsWithout(Lineage other) {
+        return other.isKnown()
+                && seating.index() > other.seatings.getFirst().index()
+                && !other.seatings.contains(seating);
+    }
+
+    /** This history's marks among the entries that both lists cover. */
+    private List<Mark> sharedRange(Lineage other) {
+        if (!isKnown() || !other.isKnown() || era != other.era) {
+            return List.of();
+        }
+        long after = Math.max(marks.getFirst().index(), other.marks.getFirst().index());
+        long last = Math.min(through, other.through);
+        return marks.stream()
+                .filter(mark -> after < mark.index() && mark.index() <= last)
+                .toList();
+    }
+
+    /** Nothing may follow it, since it takes no room if it is unknown. */
+    public void write(ByteSink out) {
+        if (isKnown()) {
+            out.writeVarLong(era).writeList(marks, Mark::write).writeVarLong(through);
+            seating.write(out);
+            out.writeList(seatings, Mark::write);
+        }
+    }
+
+    public static Lineage read(ByteSource in) {
+        if (!in.hasRemaining()) {
+            return UNKNOWN;
+        }
+        return new Lineage(
+                in.readVarLong(),
+                in.readList(Mark::read),
+                in.readVarLong(),
+                in.hasRemaining() ? Mark.read(in) : Mark.NONE,
+                in.hasRemaining() ? in.readList(Mark::read) : List.of());
+    }
+}

@@ -1,0 +1,553 @@
+package io.twinlog.cluster.roles;
+
+import io.twinlog.cluster.ClusterSettings;
+import io.twinlog.cluster.ClusterStatus;
+import io.twinlog.cluster.DiskMachine;
+import io.twinlog.cluster.FeatureStatus;
+import io.twinlog.cluster.LogFlow;
+import io.twinlog.cluster.Logs;
+import io.twinlog.cluster.MemoryMachine;
+import io.twinlog.cluster.OrderResult;
+import io.twinlog.cluster.Seat;
+import io.twinlog.cluster.disklog.DiskTables;
+import io.twinlog.cluster.disklog.Era;
+import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.Group;
+import io.twinlog.cluster.membership.Peer;
+import io.twinlog.cluster.memorylog.EpochTables;
+import io.twinlog.cluster.memorylog.MemorySource;
+import io.twinlog.cluster.messages.PeerCodec;
+import io.twinlog.cluster.messages.PeerMessage;
+import io.twinlog.cluster.messages.PeerMessage.Beacon;
+import io.twinlog.cluster.messages.PeerMessage.ChangeSeats;
+import io.twinlog.cluster.messages.PeerMessage.DeclareLost;
+import io.twinlog.cluster.messages.PeerMessage.Declined;
+import io.twinlog.cluster.messages.PeerMessage.EngineNote;
+import io.twinlog.cluster.messages.PeerMessage.News;
+import io.twinlog.cluster.messages.PeerMessage.Order;
+import io.twinlog.cluster.messages.PeerMessage.Pull;
+import io.twinlog.cluster.messages.Report;
+import io.twinlog.cluster.messages.UnreadableEntryException;
+import io.twinlog.ports.Lane;
+import io.twinlog.ports.LifelineEnd;
+import io.twinlog.ports.NodeLog;
+import io.twinlog.ports.PeerNetwork;
+import io.twinlog.ports.Ports;
+import io.twinlog.ports.Store;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.MalformedException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/**
+ * One node's part in its cluster: it runs the two logs for the transaction engine, and keeps the cluster whole. The
+ * constructor calls nothing back; the first {@link #poll} opens the disk.
+ */
+public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener, AutoCloseable {
+    private static final Logger LOG = NodeLog.of(Cluster.class);
+    private static final Duration DECLARE_LOST_LIMIT = Duration.ofSeconds(5);
+    private static final Duration CHANGE_SEATS_LIMIT = Duration.ofSeconds(60);
+    private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private final Context context;
+    private final MemoryMachine memoryMachine;
+    private final EpochTables tables;
+    private final Participant participant;
+    private final MemorySource source;
+    private long warnAt;
+
+    /** Why this node takes no further part; null while it does. */
+    private @Nullable String halted;
+
+    private Runnable afterHalt = () -> {};
+
+    private String explanation = "";
+    private long explainAgainAt;
+
+    public Cluster(ClusterSettings settings, Ports ports, DiskMachine diskMachine, MemoryMachine memoryMachine) {
+        this.context = new Context(settings, ports);
+        this.memoryMachine = memoryMachine;
+        this.tables = new EpochTables(context, memoryMachine);
+        this.participant =
+                settings.replica() ? new ReadReplica(context, tables) : new SeatedNode(context, tables, diskMachine);
+        this.source = new MemorySource(context, tables, participant);
+    }
+
+    /** Applies, sends and times out whatever is due. Returns the nanoseconds until it next has work. */
+    public long poll() {
+        if (halted != null) {
+            return context.pace.calm();
+        }
+        try {
+            long next = Math.min(participant.poll(), source.poll());
+            return Math.max(0, next - context.now());
+        } catch (UnreadableEntryException unreadable) {
+            halt(unreadable);
+            return 0;
+        }
+    }
+
+    /** Skipping the entry would give wrong answers, and a restart would only meet it again. So the node stays, to say why. */
+    private void halt(UnreadableEntryException unreadable) {
+        halt(unreadable.getMessage() + ", so it takes no part. Start it with the newest release in the cluster");
+    }
+
+    @Override
+    public void halt(String reason) {
+        halted = reason;
+        LOG.error("The node halts: {}", halted);
+        tables.distrust();
+        afterHalt.run();
+    }
+
+    /**
+     * The id that clients are told, and hold the cluster to. It is zero at first, while the charter may
+     * be on one disk alone, and be lost with it, and while the cluster may be one of an older release.
+     */
+    public long clusterId() {
+        return context.founded() && context.levels.isLive() ? context.clusterId() : 0;
+    }
+
+    /** Changes with each new epoch and each change of the seats. */
+    public long rosterRevision() {
+        return context.newestRoster().revision();
+    }
+
+    @Override
+    public List<String> seatAddresses() {
+        return seats().stream().map(Seat::address).toList();
+    }
+
+    @Override
+    public List<Seat> seats() {
+        return context.newestRoster().allSeats().stream()
+                .map(seat -> new Seat(seat, context.addressOf(seat)))
+                .toList();
+    }
+
+    @Override
+    public void rebuildMemory() {
+        participant.rebuildMemory();
+    }
+
+    @Override
+    public void rebuildDisk(String reason) {
+        if (participant instanceof SeatedNode node) {
+            node.disk.distrust(reason);
+        }
+    }
+
+    @Override
+    public void yieldLeadTo(List<String> seats) {
+        if (participant instanceof SeatedNode node) {
+            node.handOvers.yieldTo(seats);
+        }
+    }
+
+    @Override
+    public Map<String, Long> diskIds() {
+        return participant instanceof SeatedNode node ? node.disk.diskIds() : Map.of();
+    }
+
+    @Override
+    public void noteOutvoted(String seat, long diskId) {
+        if (participant instanceof SeatedNode node) {
+            node.disk.noteOutvoted(seat, diskId);
+        }
+    }
+
+    @Override
+    public boolean diskOutvoted() {
+        return participant instanceof SeatedNode node && node.disk.outvoted();
+    }
+
+    /** Whether this node is up and caught up in both groups, and knows a lock manager. */
+    public boolean ready() {
+        return halted == null && participant.waitingFor().isEmpty();
+    }
+
+    /** Whether this process counts as up in the memory group of the epoch that its tables are in. */
+    public boolean up() {
+        return participant instanceof SeatedNode node && node.members.up();
+    }
+
+    @Override
+    public ClusterStatus status() {
+        return participant.status();
+    }
+
+    /** Calls back once this node can stop without losing the memory tables, which may be never. Then it must stop. */
+    public void awaitTurnToStop(Runnable mayGo) {
+        awaitTurnToStop(mayGo, _ -> false);
+    }
+
+    /** @param staysAt whether a node at an address is known to run with no wish to stop, even if it is not heard yet */
+    public void awaitTurnToStop(Runnable mayGo, Predicate<String> staysAt) {
+        if (halted == null && participant instanceof SeatedNode node) {
+            afterHalt = mayGo;
+            node.awaitTurnToStop(mayGo, staysAt);
+        } else {
+            mayGo.run();
+        }
+    }
+
+    /** Gives up the lead for good, before a planned stop. Calls back once another node has it, or none can. */
+    public void handOver(Runnable done) {
+        if (halted == null && participant instanceof SeatedNode node) {
+            node.handOver(done);
+        } else {
+            done.run();
+        }
+    }
+
+    /** Takes the operator's word that silent seats have lost their memory. If that loses the majority, the epoch ends. */
+    public void declareLost(List<String> seats, Consumer<OrderResult> done) {
+        declareLost(seats, 0, done);
+    }
+
+    /** @param epochAbove the highest epoch that the operator knows to have been used, or zero */
+    public void declareLost(List<String> seats, long epochAbove, Consumer<OrderResult> done) {
+        long epoch = context.roster().epoch().number();
+        order(new DeclareLost(context.newId(), epoch, seats, epochAbove), DECLARE_LOST_LIMIT, result -> {
+            long reached = context.roster().epoch().number();
+            boolean namedEpochGoesOn = reached == epochAbove && reached == epoch;
+            if (result.done() && reached <= epochAbove && !namedEpochGoesOn) {
+                done.accept(new OrderResult(
+                        false, true, "the cluster went on before it heard of --epoch-above, in epoch " + reached));
+                return;
+            }
+            if (result.done() && hasBegunEraSince(epoch)) {
+                done.accept(
+                        new OrderResult(
+                                true,
+                                result.message()
+                                        + ". If the cluster has credentials, only the root token works until you run 'twinlog credentials confirm'"));
+                return;
+            }
+            if (!result.done() && !context.roster().hasMajority(seat -> !seats.contains(seat))) {
+                done.accept(
+                        new OrderResult(
+                                false,
+                                "the other seats are no majority, so they cannot go on. Bring seats back, or see: twinlog recover"));
+                return;
+            }
+            done.accept(withStatus(result));
+        });
+    }
+
+    private OrderResult withStatus(OrderResult result) {
+        String wait = result.done() ? "" : participant.waitingFor();
+        return wait.isEmpty()
+                ? result
+                : new OrderResult(false, result.underWay(), result.message() + ". Status: " + wait);
+    }
+
+    private boolean hasBegunEraSince(long epoch) {
+        return context.roster().epoch().number() > epoch
+                && context.roster().epoch().cause().equals(Era.CAUSE);
+    }
+
+    /** Tells a seat that was removed from a name that is mistyped, as far as this node remembers. */
+    public boolean wasSeat(String name) {
+        return context.wasSeat(name);
+    }
+
+    /** Makes these the cluster's seats. New ones must be running. A known name with a new address moves that seat. */
+    public void changeSeats(List<Seat> seats, Consumer<OrderResult> done) {
+        changeSeats(Seat.names(context.newestRoster().seats()), seats, List.of(), done);
+    }
+
+    /**
+     * @param from the seats that the list was worked out from. The order fails if another has changed them since
+     * @param staying those that keep their addresses, whatever the list says
+     */
+    public void changeSeats(List<String> from, List<Seat> seats, List<String> staying, Consumer<OrderResult> done) {
+        List<Seat> checked;
+        try {
+            checked = Seat.checkedList(seats);
+        } catch (IllegalArgumentException invalid) {
+            done.accept(new OrderResult(false, String.valueOf(invalid.getMessage())));
+            return;
+        }
+        order(
+                new ChangeSeats(context.newId(), from.stream().sorted().toList(), checked, staying),
+                CHANGE_SEATS_LIMIT,
+                result -> done.accept(withStatus(result)));
+    }
+
+    @Override
+    public void close() {
+        if (participant instanceof SeatedNode node) {
+            node.disk.close();
+        }
+        tables.close();
+    }
+
+    @Override
+    public long leadership() {
+        return halted == null && participant instanceof SeatedNode node ? node.leadership() : 0;
+    }
+
+    @Override
+    public boolean wasHandedTheLead() {
+        if (!(participant instanceof SeatedNode node)) {
+            return false;
+        }
+        Group group = node.members.diskGroup();
+        return group != null && group.raft.wasHandedTheLead() && !node.steward.hasResetIn(group.raft.term());
+    }
+
+    @Override
+    public String name() {
+        return context.name();
+    }
+
+    @Override
+    public int featureLevel() {
+        return context.levels.current();
+    }
+
+    public FeatureStatus features() {
+        return new FeatureStatus(
+                featureLevel(),
+                context.levels.highest(),
+                participant instanceof SeatedNode node ? node.levelRaiser.heldBackBy() : List.of());
+    }
+
+    @Override
+    public long proposeDisk(byte[] command) {
+        return Objects.requireNonNull(leading().members.diskGroup()).propose(DiskTables.engineCommand(command));
+    }
+
+    @Override
+    public long proposeMemory(byte[] entry) {
+        return Objects.requireNonNull(leading().members.memoryGroup()).propose(entry);
+    }
+
+    @Override
+    public LogFlow flow() {
+        return Objects.requireNonNull(leading().members.memoryGroup()).control();
+    }
+
+    /** The index of the last memory entry appended here, Raft's own included. */
+    public long lastMemoryIndex() {
+        Group group = participant instanceof SeatedNode node ? node.members.memoryGroup() : null;
+        return Math.max(tables.applied(), group == null ? 0 : group.raft.log().lastIndex());
+    }
+
+    @Override
+    public byte @Nullable [] memoryEntry(long index) {
+        return tables.payload(index);
+    }
+
+    @Override
+    public void resizeWindow(long bytes) {
+        tables.resizeWindow(bytes);
+    }
+
+    @Override
+    public void declareTableLimit(long bytes) {
+        tables.setLimitBytes(bytes);
+    }
+
+    @Override
+    public long smallestTableLimit(long usedBytes) {
+        return reportsOfOthers()
+                .filter(report -> report.standing().memoryWhole() || Logs.canHold(report.tableLimitBytes(), usedBytes))
+                .mapToLong(Report::tableLimitBytes)
+                .reduce(tables.limitBytes(), Math::min);
+    }
+
+    @Override
+    public long largestTableLimit() {
+        return reportsOfOthers().mapToLong(Report::tableLimitBytes).reduce(tables.limitBytes(), Math::max);
+    }
+
+    private Stream<Report> reportsOfOthers() {
+        List<Peer> others = participant instanceof SeatedNode node ? node.peers.expected() : List.of();
+        return others.stream().filter(peer -> peer.lastBeacon() != null).map(Peer::report);
+    }
+
+    @Override
+    public boolean following() {
+        return halted == null && participant.following();
+    }
+
+    @Override
+    public String leaderAddress() {
+        return context.addressOf(
+                participant instanceof SeatedNode node ? node.lockManagerToBe() : participant.lockManager());
+    }
+
+    @Override
+    public String whyUnavailable() {
+        if (halted != null) {
+            return halted;
+        }
+        // Every refused request asks, and there are most of them when the node can least afford it.
+        if (context.now() >= explainAgainAt) {
+            explainAgainAt = context.now() + context.pace.notice();
+            explanation = participant.waitingFor();
+            if (!explanation.isEmpty() && !context.levels.obstacle().isEmpty()) {
+                explanation = context.levels.obstacle();
+            }
+        }
+        return explanation.isEmpty() ? "the lock manager is registering" : explanation;
+    }
+
+    @Override
+    public String diskTrouble() {
+        return participant instanceof SeatedNode node ? node.diskTrouble() : "";
+    }
+
+    @Override
+    public void send(String address, Lane lane, byte[] message) {
+        context.sendTo(address, lane, new EngineNote(context.settings.self().address(), tables.epoch(), message));
+    }
+
+    @Override
+    public @Nullable String replicaSource() {
+        return participant instanceof ReadReplica replica ? replica.source() : null;
+    }
+
+    @Override
+    public long process() {
+        return context.process.id();
+    }
+
+    @Override
+    public void onMessage(byte[] bytes) {
+        onMessage(bytes, bytes.length);
+    }
+
+    @Override
+    public void onMessage(byte[] bytes, int length) {
+        try {
+            if (halted == null) {
+                receive(bytes, length);
+            }
+        } catch (UnreadableEntryException unreadable) {
+            halt(unreadable);
+        }
+    }
+
+    private void receive(byte[] bytes, int length) {
+        PeerCodec.Envelope envelope;
+        try {
+            envelope = PeerCodec.decode(new ByteSource(bytes, 0, length), context.levels.highest());
+            if (!admits(envelope) || !context.levels.admits(envelope)) {
+                return;
+            }
+        } catch (MalformedException malformed) {
+            if (PeerCodec.levelOf(bytes) > context.levels.highest()) {
+                context.levels.noteUnreadable(PeerCodec.levelOf(bytes));
+            }
+            warn("Dropped a message from another node: " + malformed.getMessage());
+            return;
+        }
+        if (envelope.clusterId() != 0 && envelope.clusterId() == context.clusterId()) {
+            context.levels.adopt(envelope.level());
+        }
+        switch (envelope.message()) {
+            case Pull pull -> source.onPull(envelope.from(), pull);
+            case EngineNote note -> deliver(envelope.from(), note);
+            default -> participant.onMessage(envelope.from(), envelope.message());
+        }
+    }
+
+    @Override
+    public void onConnected(String address) {
+        participant.onConnected(address);
+    }
+
+    @Override
+    public void onClosed(String address) {
+        participant.onDisconnected(address, false);
+    }
+
+    @Override
+    public void onRefused(String address) {
+        participant.onDisconnected(address, true);
+    }
+
+    @Override
+    public void onLifelineEnded(long process, LifelineEnd end) {
+        if (participant instanceof SeatedNode node) {
+            node.deathWatch.onLifelineEnded(process, end);
+        }
+    }
+
+    @Override
+    public void onStoreFault(Store store, Store.Fault fault, String detail) {
+        if (participant instanceof SeatedNode node) {
+            node.disk.onFault(store, fault, detail);
+        }
+    }
+
+    /** Between a node that has no cluster and any other, only what is needed to find one gets through. */
+    private boolean admits(PeerCodec.Envelope envelope) {
+        PeerMessage message = envelope.message();
+        if (envelope.clusterId() == 0 || context.clusterId() == 0) {
+            return message instanceof Beacon
+                    || (message instanceof Pull pull && pull.replica() && pull.revision() < 0)
+                    || message instanceof News
+                    || message instanceof Declined;
+        }
+        if (envelope.clusterId() != context.clusterId()) {
+            warn("Ignoring " + envelope.from() + ", which belongs to cluster "
+                    + Long.toHexString(envelope.clusterId()));
+            if (participant instanceof SeatedNode node) {
+                Peer peer = node.peers.get(envelope.from());
+                peer.sawForeign();
+                if (message instanceof Beacon beacon && beacon.fromAddress().equals(context.addressOf(peer.seat))) {
+                    peer.takenBy(envelope.clusterId());
+                    node.refuseForeignFolder(envelope.clusterId());
+                }
+            }
+            return false;
+        }
+        return true;
+    }
+
+    private void deliver(String from, EngineNote note) {
+        if (note.epoch() == tables.epoch()) {
+            String known = context.addressOf(from);
+            memoryMachine.onMessage(known.isEmpty() ? note.fromAddress() : known, note.content());
+        }
+    }
+
+    private void order(Order order, Duration timeLimit, Consumer<OrderResult> done) {
+        if (participant instanceof SeatedNode node && order instanceof DeclareLost lost) {
+            node.orders.add(
+                    order,
+                    () -> lost.seats().stream().anyMatch(new DiskWaits(context, node)::waitsFor),
+                    timeLimit,
+                    done);
+        } else if (participant instanceof SeatedNode node && context.founded()) {
+            node.orders.add(order, () -> false, timeLimit, done);
+        } else {
+            done.accept(new OrderResult(false, "give this order to a node that has a seat in a running cluster"));
+        }
+    }
+
+    private SeatedNode leading() {
+        if (participant instanceof SeatedNode node && node.leadership() != 0) {
+            return node;
+        }
+        throw new IllegalStateException("this node does not lead both logs");
+    }
+
+    private void warn(String line) {
+        if (context.now() >= warnAt) {
+            warnAt = context.now() + WARNING_INTERVAL_NANOS;
+            LOG.warn("{}", line);
+        }
+    }
+}

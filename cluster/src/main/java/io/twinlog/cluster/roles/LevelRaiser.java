@@ -1,0 +1,92 @@
+package io.twinlog.cluster.roles;
+
+import io.twinlog.cluster.disklog.DiskMember;
+import io.twinlog.cluster.disklog.DiskSide;
+import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.Levels;
+import io.twinlog.cluster.membership.Peer;
+import io.twinlog.cluster.membership.Peers;
+import io.twinlog.ports.FeatureLevel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The disk leader's decision to raise the feature level. Every seat must answer, and every seat, joiner and read replica
+ * must be able to follow. Replicas are known only by their pulls, so this must hold for long enough that one whose source
+ * has just restarted has found another.
+ *
+ * <p>Folders of an older release have no leader until they reach {@link FeatureLevel#LOWEST_LIVE}, so any seat may raise those.
+ */
+final class LevelRaiser {
+    private static final int SETTLING_PATIENCES = 3;
+
+    private final Context context;
+    private final Peers peers;
+    private final DiskSide disk;
+    private int candidate;
+    private long candidateSince;
+    private long stoppedSince = Long.MAX_VALUE;
+
+    LevelRaiser(Context context, Peers peers, DiskSide disk) {
+        this.context = context;
+        this.peers = peers;
+        this.disk = disk;
+    }
+
+    void review() {
+        if (!context.levels.isLive()) {
+            reviewOldFolders();
+        }
+        DiskMember member = disk.member();
+        Levels levels = context.levels;
+        int possible = member != null && member.inCharge() && levels.current() < levels.highest()
+                ? others().mapToInt(LevelRaiser::levelBehind).reduce(levels.highestWithPullers(), Math::min)
+                : FeatureLevel.LOWEST;
+        if (possible != candidate) {
+            candidate = possible;
+            candidateSince = context.now();
+        }
+        if (hasSettled(candidateSince) && possible > levels.current()) {
+            disk.storeLevel(possible, () -> levels.adopt(possible));
+        }
+    }
+
+    /** The rise shuts older nodes out for good, so it waits until their cluster has stopped. A silent seat may be one of them. */
+    private void reviewOldFolders() {
+        boolean stopped = context.clusterId() != 0
+                && !context.levels.hearsOldSeat()
+                && peers.present().stream().noneMatch(peer -> peer.report().memoryLed())
+                && context.roster()
+                        .hasMajority(seat ->
+                                seat.equals(context.name()) || peers.get(seat).heard());
+        stoppedSince = stopped ? Math.min(stoppedSince, context.now()) : Long.MAX_VALUE;
+        if (stopped && (peers.seated().stream().allMatch(Peer::heard) || hasSettled(stoppedSince))) {
+            context.levels.adopt(FeatureLevel.LOWEST_LIVE);
+        }
+    }
+
+    private boolean hasSettled(long since) {
+        return context.now() - since >= SETTLING_PATIENCES * context.pace.patience();
+    }
+
+    List<String> heldBackBy() {
+        int level = context.levels.current();
+        List<String> names = new ArrayList<>(context.levels.olderPullers());
+        others().filter(peer -> levelBehind(peer) <= level)
+                .map(peer -> peer.heard() && peer.highestLevel() > level ? "a replica of " + peer.seat : peer.seat)
+                .forEach(names::add);
+        return level < context.levels.highest()
+                ? names.stream().distinct().sorted().toList()
+                : List.of();
+    }
+
+    private Stream<Peer> others() {
+        return Stream.concat(peers.expected().stream(), peers.heard().stream()).distinct();
+    }
+
+    /** The highest level that a peer and its replicas are known to follow. */
+    private static int levelBehind(Peer peer) {
+        return peer.heard() ? peer.report().highestLevelWithPullers() : FeatureLevel.LOWEST;
+    }
+}

@@ -1,5 +1,0 @@
-/** What every caller is held to: a share of the node's memory, and a share of its time. */
-@NullMarked
-package io.twinlog.core.callers;
-
-import org.jspecify.annotations.NullMarked;

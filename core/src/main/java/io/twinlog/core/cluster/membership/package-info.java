@@ -1,8 +1,0 @@
-/**
- * What a node knows of the others, in its {@code Context} and each {@code Peer}; the {@code LossEvidence} of their
- * deaths; and a {@code Group}, which is one Raft log among them.
- */
-@NullMarked
-package io.twinlog.core.cluster.membership;
-
-import org.jspecify.annotations.NullMarked;

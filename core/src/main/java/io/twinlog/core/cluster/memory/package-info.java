@@ -1,8 +1,0 @@
-/**
- * The memory log. A {@code MemoryMember} joins a group to the {@code EpochTables}. Copies go from a {@code MemorySource}
- * to a {@code MemoryFetch}.
- */
-@NullMarked
-package io.twinlog.core.cluster.memory;
-
-import org.jspecify.annotations.NullMarked;

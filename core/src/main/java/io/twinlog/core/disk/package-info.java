@@ -1,5 +1,0 @@
-/** Reading disk tables without blocking, as of the last commit that the memory log has published. */
-@NullMarked
-package io.twinlog.core.disk;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Finds a node whose tables differ from the others': by checksums while the cluster works, and in full on request. */
-@NullMarked
-package io.twinlog.core.integrity;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Shared and exclusive locks on rows, key prefixes, ranges and tables, with wound-wait against deadlock. */
-@NullMarked
-package io.twinlog.core.locks;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** One whole node as a state machine with no threads of its own: the two logs and the engine, joined. */
-@NullMarked
-package io.twinlog.core.node;
-
-import org.jspecify.annotations.NullMarked;

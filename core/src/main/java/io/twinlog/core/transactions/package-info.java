@@ -1,5 +1,0 @@
-/** What a transaction does: programs, schema changes and lease operations, each run against a workspace that decides how rows are locked, read and written. */
-@NullMarked
-package io.twinlog.core.transactions;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Streams of committed changes, served by any node from its own window of the memory log. */
-@NullMarked
-package io.twinlog.core.watches;
-
-import org.jspecify.annotations.NullMarked;

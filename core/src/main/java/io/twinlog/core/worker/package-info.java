@@ -1,5 +1,0 @@
-/** The request path: a session's bytes are decoded, checked, run and answered by one worker. */
-@NullMarked
-package io.twinlog.core.worker;
-
-import org.jspecify.annotations.NullMarked;

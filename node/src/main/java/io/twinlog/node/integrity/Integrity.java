@@ -1,0 +1,362 @@
+package io.twinlog.node.integrity;
+
+import io.twinlog.cluster.Logs;
+import io.twinlog.cluster.Seat;
+import io.twinlog.node.replica.Engine;
+import io.twinlog.ports.Lane;
+import io.twinlog.ports.NodeLog;
+import io.twinlog.ports.Ports;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Storage;
+import io.twinlog.transactions.state.MemoryState;
+import io.twinlog.transactions.state.TableRef;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/** One node's part in finding divergence. It passes marks, notes and time to the classes that act on them. */
+public final class Integrity {
+    private static final Logger LOG = NodeLog.of(Integrity.class);
+    private static final String FULL_COMPARISON = "a full comparison";
+    private static final long REPORT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /**
+     * Bounds the comparisons that a node works on at once. One that replays its disk log meets the marks of many that
+     * are long over.
+     */
+    private static final int MAX_SURVEYS = 4;
+
+    private final Logs logs;
+    private final Ports ports;
+    private final Engine engine;
+    private final Origins origins;
+    private final Doubts doubts;
+    private final Appeals appeals;
+    private final boolean hasDisk;
+    private final Checksums checksums;
+    private final Judge judge;
+    private final LinkedHashMap<Long, Survey> surveys = new LinkedHashMap<>();
+    private final List<Note.Verdict> verdicts = new ArrayList<>();
+    private @Nullable Marker marker;
+    private @Nullable Verification verification;
+    private long dueAt = Long.MIN_VALUE;
+    private long appealAt = Long.MIN_VALUE;
+    private long reportAt = Long.MIN_VALUE;
+
+    public Integrity(Logs logs, Ports ports, boolean hasDisk, DiskChecksum disk, Engine engine) {
+        this.logs = logs;
+        this.ports = ports;
+        this.hasDisk = hasDisk;
+        this.engine = engine;
+        this.checksums = new Checksums(disk);
+        this.origins = new Origins(logs, ports.tableStore(), checksums);
+        this.doubts = new Doubts(logs, ports.clock(), engine, disk, origins);
+        this.appeals = new Appeals(ports.random());
+        this.judge = new Judge(logs, ports.clock(), checksums, origins, doubts, () -> endSurveys(Note.Stage.DIVERGED));
+        disk.listen(new DiskChecksum.Listener() {
+            @Override
+            public void onDiskMark(long id) {
+                survey(id).readDisk(ports.tableStore());
+            }
+
+            @Override
+            public void onDiskUnloaded() {
+                judge.forget(Storage.DISK);
+                endSurveys(Note.Stage.SPOILED);
+            }
+
+            @Override
+            public void onDiskLoaded() {
+                origins.readDisk(doubts::review);
+                doubts.review();
+            }
+
+            @Override
+            public void onDisputesChanged() {
+                doubts.review();
+                wake();
+            }
+
+            @Override
+            public boolean mayDiskBeCopied() {
+                return doubts.mayDiskBeCopied();
+            }
+        });
+    }
+
+    public IntegrityStatus status() {
+        return judge.status();
+    }
+
+    /** Why this node's disk rows may be wrong; empty if nothing says so. */
+    public String diskDoubt() {
+        String withheld = engine.memory().tables().quarantine().describe(Set.of(Storage.DISK));
+        return withheld.isEmpty()
+                        && (doubts.isUndecided(Storage.DISK) || logs.diskOutvoted())
+                        && !doubts.isRecorded(Storage.DISK)
+                ? "its disk tables differ from another node's"
+                : withheld;
+    }
+
+    /** Compares the contents of all nodes. Only the lock manager can; one that is doing so already gives that result. */
+    public void verify(Consumer<VerifyReport> done) {
+        verificationToJoin().whenDone(done);
+    }
+
+    /** As {@link #verify}, with the operator's word that this seat is right in the tables that wait. */
+    public void verifyTrusting(String seat, Consumer<VerifyReport> done) {
+        if (!Seat.names(logs.seats()).contains(seat)) {
+            throw ErrorCode.BAD_REQUEST.failure("there is no seat " + Failure.quote(seat));
+        }
+        if (logs.leadership() != 0
+                && checksums.disk.disputes().plus(doubts.noted()).all().isEmpty()) {
+            throw ErrorCode.BAD_REQUEST.failure("no table is in dispute, so there is no seat to trust");
+        }
+        Verification joined = verificationToJoin();
+        if (!joined.trust(seat)) {
+            throw ErrorCode.UNAVAILABLE.failure("another comparison is under way");
+        }
+        LOG.warn("The operator says that {} is right in the tables that wait", seat);
+        joined.whenDone(done);
+    }
+
+    /** One that only an appeal began is given up, since the caller wants the tables as they are now. */
+    private Verification verificationToJoin() {
+        long now = ports.clock().nowNanos();
+        Marker current = currentMarker(now);
+        if (current == null) {
+            throw ErrorCode.UNAVAILABLE.failure("only the lock manager can verify, and this node is not it");
+        }
+        wake();
+        if (verification == null
+                || !verification.isRunning()
+                || !(verification.hasCallers() || verification.isJudged())) {
+            Survey own = survey(ports.random().nextLong() | 1);
+            verification =
+                    new Verification(logs, current, doubts, own, engine.memory().schema(), now);
+        }
+        return verification;
+    }
+
+    /** Call this while the memory tables are whole and stand exactly at the mark. */
+    public void onMark(byte[] encoded) {
+        MemoryState state = engine.memory();
+        doubts.followNote();
+        doubts.invalidations.readNotes();
+        switch (Mark.decode(encoded)) {
+            case Mark.Routine mark -> {
+                checksums.takeAtMark(
+                        mark.memory().place(), state, mark.slice().read(state).tally());
+                boolean memoryDiffers = judge.compareWithLockManager(mark.memory());
+                boolean diskDiffers = hasDisk && mark.disk() != null && judge.compareWithLockManager(mark.disk());
+                if (memoryDiffers || diskDiffers) {
+                    wake();
+                }
+            }
+            case Mark.Step step ->
+                survey(step.verification()).take(step, step.slice().read(state).tally());
+        }
+    }
+
+    public void onMemoryCleared() {
+        checksums.forgetMemory();
+        judge.forget(Storage.MEMORY);
+        endSurveys(Note.Stage.SPOILED);
+        origins.setMemoryCopied(false);
+        doubts.readNote();
+    }
+
+    /** Call this before the copy is served from. */
+    public void onMemoryCopied() {
+        origins.setMemoryCopied(hasDisk);
+        doubts.readNote();
+    }
+
+    /** Returns false if the message is not for this class. */
+    public boolean onMessage(String from, byte[] message) {
+        if (message.length == 0 || Byte.toUnsignedInt(message[0]) != Note.PREFIX) {
+            return false;
+        }
+        try {
+            onNote(from, Note.decode(message));
+        } catch (MalformedException malformed) {
+            LOG.warn("Dropped a message from {}: {}", from, malformed.getMessage());
+        }
+        wake();
+        return true;
+    }
+
+    private void onNote(String from, Note note) {
+        switch (note) {
+            case Note.Question question -> judge.onQuestion(from, question.reading());
+            case Note.Answer answer -> {
+                judge.onAnswer(from, answer);
+                if (!doubts.isDisputed(Storage.MEMORY)) {
+                    origins.onAnswer(from, answer.reading());
+                }
+            }
+            case Note.Appeal _ -> onAppeal(from);
+            case Note.Invalidate wanted -> {
+                if (logs.leadership() != 0) {
+                    doubts.invalidations.onDifference(wanted.storage());
+                }
+            }
+            case Note.Verdict verdict -> verdicts.add(verdict);
+            case Note.Findings findings ->
+                verdictOn(findings, from).ifPresent(verdict -> logs.send(from, Lane.CONTROL, verdict.encode()));
+        }
+    }
+
+    private Optional<Note.Verdict> verdictOn(Note.Findings findings, @Nullable String from) {
+        return verification != null && verification.id == findings.verification()
+                ? Optional.ofNullable(
+                        verification.hear(findings, from, ports.clock().nowNanos()))
+                : Optional.of(new Note.Verdict(findings.verification(), List.of(), Note.Scope.PARTIAL));
+    }
+
+    /** Never call it from within the logs. Returns the nanoseconds until it, or what it has set going, next has work. */
+    public long poll() {
+        long now = ports.clock().nowNanos();
+        doubts.followSchema();
+        if (now < dueAt) {
+            return dueAt - now;
+        }
+        dueAt = now + Marker.BUSY_PERIOD_NANOS;
+        long divergences = judge.divergences();
+        long wait = judge.poll(now);
+        report(now);
+        verdicts.forEach(this::obey);
+        verdicts.clear();
+        if (logs.diskOutvoted()) {
+            judge.convict(Storage.DISK, FULL_COMPARISON);
+        }
+        doubts.review();
+        origins.seekAgreement(now);
+        appeal(now);
+        Marker current = currentMarker(now);
+        boolean marked = current != null && current.poll(now);
+        if (current == null) {
+            doubts.invalidations.askLockManager();
+        } else if (engine.isWhole() && !judge.isInquiring()) {
+            marked |= current.invalidate(doubts.invalidations.owed());
+        }
+        if (current != null
+                && engine.isWhole()
+                && (verification == null || !verification.isRunning())
+                && appeals.takeDue(now)) {
+            var _ = verificationToJoin();
+        }
+        if (verification != null && verification.isRunning()) {
+            boolean judged = verification.isJudged();
+            wait = Math.min(wait, verification.poll(now));
+            // Its disputes have been proposed, and the logs have yet to send them.
+            marked |= verification.isJudged() && !judged;
+            if (!verification.isRunning()) {
+                appeals.onComparisonEnded(now);
+                reportAtOnce();
+            }
+        }
+        // A comparison that has been judged needs the lead until it has sent its verdicts.
+        boolean announcing = verification != null && verification.isRunning() && verification.isJudged();
+        logs.yieldLeadTo(announcing ? List.of() : doubts.betterSeats());
+        dueAt = Math.min(dueAt, now + Math.min(wait, Marker.BUSY_PERIOD_NANOS));
+        return marked || judge.divergences() != divergences || dueAt <= now ? 0 : dueAt - now;
+    }
+
+    private void appeal(long now) {
+        if (now < appealAt || !doubts.wantsComparison()) {
+            return;
+        }
+        appealAt = now + REPORT_PERIOD_NANOS;
+        if (logs.leadership() != 0) {
+            onAppeal(logs.name());
+        } else if (logs.status().ready()) {
+            logs.send(logs.leaderAddress(), Lane.CONTROL, new Note.Appeal().encode());
+        }
+    }
+
+    private void onAppeal(String from) {
+        if (logs.leadership() != 0) {
+            appeals.add(from);
+        }
+    }
+
+    private @Nullable Marker currentMarker(long now) {
+        if (logs.leadership() == 0) {
+            marker = null;
+        } else if (marker == null || marker.leadership != logs.leadership()) {
+            marker = new Marker(logs, ports.random(), engine, doubts, checksums, this::wake, now);
+        }
+        return marker;
+    }
+
+    private void report(long now) {
+        if (now < reportAt) {
+            return;
+        }
+        reportAt = now + REPORT_PERIOD_NANOS;
+        for (Survey survey : surveys.values()) {
+            Note.Findings findings = survey.findings(logs.name(), judge.divergences(), origins);
+            if (logs.leadership() != 0 || (verification != null && verification.id == survey.verification)) {
+                verdictOn(findings, null).ifPresent(verdicts::add);
+            } else {
+                logs.send(logs.leaderAddress(), Lane.BULK, findings.encode());
+            }
+        }
+    }
+
+    private void obey(Note.Verdict verdict) {
+        Survey survey = surveys.remove(verdict.verification());
+        if (survey == null) {
+            return;
+        }
+        if (survey.stands() && !verdict.differing().isEmpty()) {
+            boolean onDisk = verdict.differing().stream().anyMatch(TableRef::onDisk);
+            Storage storage = onDisk ? Storage.DISK : Storage.MEMORY;
+            if (hasDisk && verdict.scope() == Note.Scope.PARTIAL) {
+                // It comes from release 0.5, which lets a copy vote with its source.
+                verdict.differing().stream().map(TableRef::storage).distinct().forEach(doubts::withholdUntilCompared);
+            } else {
+                judge.convict(storage, FULL_COMPARISON);
+            }
+        } else if (survey.stands() && verdict.scope() != Note.Scope.PARTIAL) {
+            origins.onCompared(verdict.scope() == Note.Scope.CLEAN);
+            doubts.onCompared(verdict.scope() == Note.Scope.CLEAN);
+        }
+        survey.end(Note.Stage.SPOILED);
+    }
+
+    private Survey survey(long id) {
+        Survey survey = surveys.get(id);
+        if (survey == null) {
+            survey = new Survey(id, hasDisk, this::reportAtOnce);
+            surveys.put(id, survey);
+            if (surveys.size() > MAX_SURVEYS) {
+                surveys.pollFirstEntry().getValue().end(Note.Stage.SPOILED);
+            }
+            reportAtOnce();
+        }
+        return survey;
+    }
+
+    private void endSurveys(Note.Stage how) {
+        surveys.values().forEach(survey -> survey.end(how));
+    }
+
+    private void reportAtOnce() {
+        reportAt = Long.MIN_VALUE;
+        wake();
+    }
+
+    private void wake() {
+        dueAt = Long.MIN_VALUE;
+    }
+}

@@ -1,0 +1,36 @@
+package io.twinlog.node.integrity;
+
+import io.twinlog.protocol.Storage;
+import java.util.List;
+
+/**
+ * The result of a full comparison.
+ *
+ * @param outcome the worst of any node
+ * @param tables every table and index that has rows on some node, or is a memory table
+ */
+public record VerifyReport(Outcome outcome, List<NodeResult> nodes, List<TableResult> tables) {
+    /** The outcomes are in order from best to worst. */
+    public enum Outcome {
+        SAME,
+        NOT_COMPARED,
+        DIFFERS
+    }
+
+    /**
+     * @param detail why the outcome is not {@link Outcome#SAME}, and otherwise empty
+     * @param divergences how often this node had already been found to differ, since its process started
+     */
+    public record NodeResult(String node, Outcome outcome, String detail, long divergences) {}
+
+    /**
+     * @param rows on most nodes. Those of a memory table are counted over the time that the comparison took.
+     * @param differing the nodes that differ from a majority of the seats, or all of them if there is no majority
+     */
+    public record TableResult(String table, Storage storage, long rows, List<String> differing) {}
+
+    /** Whether every node was compared and is the same, and none has differed since it started. */
+    public boolean flawless() {
+        return outcome == Outcome.SAME && nodes.stream().allMatch(node -> node.divergences() == 0);
+    }
+}

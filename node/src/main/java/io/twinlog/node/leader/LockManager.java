@@ -1,0 +1,189 @@
+package io.twinlog.node.leader;
+
+import io.twinlog.node.sessions.OwnCalls;
+import io.twinlog.node.sessions.View;
+import io.twinlog.transactions.execute.Lease;
+import io.twinlog.transactions.execute.Room;
+import io.twinlog.transactions.locks.LockTable;
+import io.twinlog.transactions.state.MemoryEntry;
+import io.twinlog.transactions.state.TableRef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The lock manager, from the moment that both logs have committed its registration until it loses either. */
+public final class LockManager {
+
+    /** Told of a committed entry before its answers go. */
+    public interface CommitListener {
+        void onCommitted(long index, byte[] entry, byte[] undo, int undoLength);
+    }
+
+    private final EngineContext context;
+    private final long registration;
+    private final LockTable locks = new LockTable();
+
+    private final Room room;
+    private final Sequencer sequencer;
+    private final DiskCommits diskCommits;
+    private final Settler settler;
+    private final OwnCalls ownCalls;
+    private final SessionKeeper sessions;
+    private final Resends resends;
+    private final LeaseKeeper leases;
+    private final LeaseCalls leaseCalls;
+    private final IndexBuilder indexes;
+    private final TimeKeeper time;
+    private final Expirer expirer;
+
+    private final List<Supplier<Runnable>> tailReaders = new ArrayList<>();
+
+    /** Publishes what earlier registrations committed on disk and left unpublished, before it grants any lock. */
+    public LockManager(EngineContext context, long registration, SeatClocks.Asker clockAsker) {
+        this.context = context;
+        this.registration = registration;
+        context.gate().shut();
+        locks.whenContended(context.threads()::wakeLoop);
+        room = new Room(
+                context.memory(),
+                context.settings().tableBytes(),
+                context.settings().pendingBytes());
+        sequencer = new Sequencer(context, registration, locks, room);
+        diskCommits = new DiskCommits(context, registration, sequencer, locks, room);
+        diskCommits.publish();
+        settler = new Settler(context, registration, new Orphans(context, sequencer), diskCommits.outcomeRoom());
+        ownCalls = new OwnCalls(context.workers().getLast());
+        sessions = new SessionKeeper(context, registration, sequencer, diskCommits, room);
+        resends = new Resends(context, sequencer, diskCommits);
+        leases = new LeaseKeeper(context, sequencer, ownCalls);
+        leaseCalls = new LeaseCalls(context, sequencer, locks, leases);
+        indexes = new IndexBuilder(context, sequencer, ownCalls);
+        time = new TimeKeeper(context, registration, clockAsker);
+        expirer = new Expirer(context, time, sequencer, ownCalls);
+    }
+
+    public long registration() {
+        return registration;
+    }
+
+    public void limitTables(long bytes) {
+        room.limitTables(bytes);
+    }
+
+    public TimeKeeper time() {
+        return time;
+    }
+
+    public SessionKeeper sessions() {
+        return sessions;
+    }
+
+    public void goodbye(Link link) {
+        Client client = link.client;
+        if (client != null) {
+            settler.onGoodbye(client.id);
+            sessions.close(client);
+        }
+    }
+
+    /** What the workers run calls against. */
+    public View view() {
+        return new View.Leading(context.memory(), sequencer.tail(), locks, room, diskCommits, resends);
+    }
+
+    public LeaseCalls leaseCalls() {
+        return leaseCalls;
+    }
+
+    /** Runs the action once all that is in the tables now is committed and this lock manager is confirmed, or never. */
+    public void afterCommit(Runnable action) {
+        // A follower's reader waits for this entry, and for the next, which tells its node of the commit.
+        sequencer.markUrgent();
+        sequencer.afterCommit(sequencer::markUrgent);
+        sequencer.afterCommit(action);
+    }
+
+    /** In the next pass, runs the reader at the tail, and what it returns when exactly that tail is committed. */
+    public void atTail(Supplier<Runnable> reader) {
+        tailReaders.add(reader);
+    }
+
+    /** In the next pass, ends an entry with a mark that is made at the tail. */
+    public void mark(Supplier<byte[]> mark, Runnable committed) {
+        atTail(() -> {
+            MemoryEntry.mark(sequencer.entry(), mark.get());
+            return committed;
+        });
+    }
+
+    public void note(byte[] write) {
+        sequencer.commit(write);
+    }
+
+    /** No lease ends by rows that may be wrong. */
+    private boolean tendsLeases() {
+        return !context.memory().tables().quarantine().withholds(TableRef.LEASES);
+    }
+
+    public void onCommitted(long index, CommitListener listener) {
+        sequencer.onCommitted(index, listener);
+    }
+
+    /** Does what has become possible. Returns the nanoseconds until a timer wants the next pass. */
+    public long poll(long nowNanos) {
+        diskCommits.publish();
+        long wait = Math.min(sessions.poll(nowNanos), tendsLeases() ? leases.poll(nowNanos) : Long.MAX_VALUE);
+        indexes.poll(nowNanos);
+        wait = Math.min(wait, expirer.poll(nowNanos));
+        wait = Math.min(wait, tendsLeases() ? leaseCalls.poll(nowNanos) : Long.MAX_VALUE);
+        wait = Math.min(wait, proposeToDisk(nowNanos));
+        if (!tailReaders.isEmpty()) {
+            context.gate().shut();
+            tailReaders.forEach(reader -> sequencer.afterCommit(reader.get()));
+            tailReaders.clear();
+            sequencer.propose();
+        }
+
+        return wait;
+    }
+
+    /** The settler keeps to the beat of the commits, so that its entries share their flushes. */
+    private long proposeToDisk(long nowNanos) {
+        long pause = diskCommits.pauseNanos(nowNanos);
+        if (pause > 0) {
+            return pause;
+        }
+        diskCommits.propose(settler, nowNanos);
+        return settler.poll(nowNanos);
+    }
+
+    /** Proposes what is due. It comes after {@link #poll}, and does not need the gate. */
+    public void propose(long nowNanos) {
+        sequencer.poll(nowNanos);
+    }
+
+    /** The nanoseconds until work that commits have made possible since the last {@link #poll} can be done. */
+    public long waitNanos(long nowNanos) {
+        boolean now = (leases.hasWork() && tendsLeases()) || !tailReaders.isEmpty();
+        long wait = Math.min(diskCommits.waitNanos(nowNanos), indexes.waitNanos(nowNanos));
+        return now ? 0 : Math.min(wait, sequencer.waitNanos(nowNanos));
+    }
+
+    /** Undoes all that is not committed and answers nobody: clients ask the next lock manager. */
+    public void stop() {
+        sequencer.rollBack();
+
+        sessions.dropAll();
+        ownCalls.close();
+        leaseCalls.stop();
+        diskCommits.stop();
+    }
+
+    public LockTable locks() {
+        return locks;
+    }
+
+    public long remainingMs(Lease lease) {
+        return leases.remainingMs(lease.number());
+    }
+}

@@ -1,0 +1,220 @@
+package io.twinlog.node.leader;
+
+import io.twinlog.ports.NodeLog;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Version;
+import io.twinlog.transactions.admission.Binding;
+import io.twinlog.transactions.commit.Gate;
+import io.twinlog.transactions.execute.Room;
+import io.twinlog.transactions.state.ClientRecord;
+import io.twinlog.transactions.state.MemoryEntry;
+import io.twinlog.transactions.state.Outcomes;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+
+/** Binds each client's session to one connection at a time, and drops the sessions of clients that are gone. */
+public final class SessionKeeper {
+    private static final Logger LOG = NodeLog.of(SessionKeeper.class);
+    private static final int MAX_SESSIONS = 30_000;
+    private static final int CONFIRM_EXCEPTIONS = 4_096;
+    private static final int EXCEPTIONS_WHEN_SHORT = 16;
+    private static final long SWEEP_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final EngineContext context;
+    private final long registration;
+    private final Sequencer sequencer;
+
+    private final Map<Long, Client> clients = new LinkedHashMap<>();
+    private final DiskCommits diskCommits;
+    private final Room room;
+
+    /** The latest confirmation of each client that came while the log was full. */
+    private final Map<Long, Request.Confirm> unlogged = new LinkedHashMap<>();
+
+    private final Silences silences;
+    private final long startNanos;
+    private long nextSweepNanos;
+
+    SessionKeeper(EngineContext context, long registration, Sequencer sequencer, DiskCommits diskCommits, Room room) {
+
+        this.diskCommits = diskCommits;
+        this.room = room;
+        this.context = context;
+        this.registration = registration;
+        this.sequencer = sequencer;
+
+        context.memory().outcomes().clientIds().forEach(id -> clients.put(id, new Client(id)));
+        this.silences = new Silences(new Notes(context, sequencer, Notes.Topic.SESSION_SILENCE), clients.keySet());
+        this.startNanos = context.clock().nowNanos();
+    }
+
+    /**
+     * The answer waits for the memory log, so by then every earlier call of this client has either left its record or
+     * can never run.
+     */
+    public void attach(Link link, Request.Attach attach) {
+        Outcomes outcomes = context.memory().outcomes();
+        String principal = link.connection().principal();
+        ClientRecord known = outcomes.session(attach.clientId());
+        if (attach.clientId() == 0 || (known != null && !known.principal().equals(principal))) {
+            link.reject(ErrorCode.FORBIDDEN.failure("that client id is zero, or belongs to another credential"));
+            return;
+        }
+        if (clients.size() >= MAX_SESSIONS && !clients.containsKey(attach.clientId())) {
+            link.accept(new Reply.Detached(context.memory().epoch(), "", "the limit is " + MAX_SESSIONS + " sessions"));
+            return;
+        }
+        Client client = clients.computeIfAbsent(attach.clientId(), Client::new);
+        if (attach.attempt() <= client.attempt) {
+            link.accept(movedOn());
+            return;
+        }
+        Gate.Shut shut = context.gate().shut();
+        unbind(link);
+        if (client.link != null) {
+            client.link.accept(movedOn());
+            unbind(client.link);
+        }
+        client.attempt = attach.attempt();
+        client.heard = true;
+        client.link = link;
+        link.client = client;
+        silences.heard(client.id);
+        MemoryEntry.openSession(sequencer.entry(), client.id, principal);
+        sequencer.takePosition(shut);
+        sequencer.afterCommit(() -> answer(client, attach.attempt()));
+    }
+
+    private Reply movedOn() {
+        return new Reply.Detached(
+                context.memory().epoch(), context.logs().leaderAddress(), "the client has attached again");
+    }
+
+    private void answer(Client client, long attempt) {
+        Link link = client.link;
+        ClientRecord session = context.memory().outcomes().session(client.id);
+        if (link == null || session == null || client.attempt != attempt) {
+            return;
+        }
+        if (!session.principal().equals(link.connection().principal())) {
+            link.reject(ErrorCode.FORBIDDEN.failure("that client id belongs to another credential"));
+            return;
+        }
+        link.pendingAttach = null;
+        long highest = Math.max(session.highestSequence(), diskCommits.highestSequence(client.id));
+        client.binding = new Binding(client.id, session, highest);
+        client.diskPositionSent = context.disk().applied();
+        Version opened = new Version(context.memory().epoch(), session.openedAt());
+        link.connection()
+                .bind(client.binding, new Reply.Attached(attempt, registration, opened, client.diskPositionSent));
+    }
+
+    public void unbind(Link link) {
+        Client client = link.client;
+        if (client != null) {
+            separate(client, link);
+        }
+    }
+
+    private static void separate(Client client, Link link) {
+        if (client.binding != null) {
+            client.heard |= client.binding.takeHeard();
+            client.binding.end();
+        }
+        client.binding = null;
+        client.link = null;
+        link.client = null;
+    }
+
+    /** The client will never ask about a call again. */
+    void close(Client client) {
+        Link link = client.link;
+        if (link != null) {
+            // Shut the gate, so that any running call of this client reaches the logs before its record is dropped.
+            context.gate().shut();
+            unbind(link);
+            link.connection().close();
+        }
+        clients.remove(client.id);
+        unlogged.remove(client.id);
+        diskCommits.forget(client.id);
+        silences.ended(client.id);
+        MemoryEntry.closeSession(sequencer.entry(), client.id);
+    }
+
+    /** Drops every binding at the end of the registration, when nothing else is worth tidying. */
+    void dropAll() {
+        for (Client client : clients.values()) {
+            if (client.link != null) {
+                separate(client, client.link);
+            }
+        }
+    }
+
+    /** Every node keeps the exceptions, so a confirmation with too many is taken only as far as they fit. */
+    public void confirm(Link link, Request.Confirm confirm) {
+        Client client = link.client;
+        if (client == null || client.binding == null) {
+            return;
+        }
+        long below = confirm.below();
+        long[] except = confirm.except();
+        boolean full = sequencer.isFull();
+        int most = full || room.isShortOfOutcomes() ? EXCEPTIONS_WHEN_SHORT : CONFIRM_EXCEPTIONS;
+        if (except.length > most) {
+            long[] sorted = Arrays.stream(except).sorted().toArray();
+            below = Math.min(below, sorted[most]);
+            except = Arrays.copyOf(sorted, most);
+        }
+        unlogged.put(client.id, new Request.Confirm(below, except));
+        logConfirmations();
+    }
+
+    private void logConfirmations() {
+        if (!unlogged.isEmpty() && !sequencer.isFull()) {
+            unlogged.forEach(
+                    (id, confirm) -> MemoryEntry.confirm(sequencer.entry(), id, confirm.below(), confirm.except()));
+            unlogged.clear();
+            sequencer.proposeIfLarge();
+        }
+    }
+
+    /** Returns the nanoseconds until it has more to do. */
+    long poll(long nowNanos) {
+        logConfirmations();
+        if (nowNanos >= nextSweepNanos) {
+            nextSweepNanos = nowNanos + SWEEP_PERIOD_NANOS;
+            clients.values().stream()
+                    .filter(client -> isSilent(client, nowNanos))
+                    .toList()
+                    .forEach(this::close);
+        }
+        silences.poll(nowNanos - startNanos);
+        return silences.hasWork() ? 0 : nextSweepNanos - nowNanos;
+    }
+
+    /** Returns true if the session is over. */
+    private boolean isSilent(Client client, long nowNanos) {
+        Link link = client.link;
+        if ((client.binding != null && client.binding.takeHeard()) || client.heard) {
+            client.heard = false;
+            client.lastHeardNanos = nowNanos;
+        }
+        if (nowNanos - client.lastHeardNanos + silences.inheritedNanos(client.id)
+                <= context.settings().sessionTimeout().toNanos()) {
+            // A client that is too busy to ping must still know that its calls are newer than any abandoned outcome.
+            if (link != null && client.diskPositionSent != context.disk().applied()) {
+                client.diskPositionSent = context.disk().applied();
+                link.accept(new Reply.Pong(context.memory().epoch(), client.diskPositionSent));
+            }
+            return false;
+        }
+        LOG.debug("Dropping the session of a silent client");
+        return true;
+    }
+}

@@ -1,0 +1,215 @@
+package io.twinlog.node.replica;
+
+import io.twinlog.cluster.MemoryMachine.CopyPart;
+import io.twinlog.node.leader.EngineContext;
+import io.twinlog.node.watches.Watches;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.HistoryId;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Version;
+import io.twinlog.storage.memory.MemoryStore;
+import io.twinlog.transactions.commit.Gate;
+import io.twinlog.transactions.state.Backlog;
+import io.twinlog.transactions.state.MemoryCopy;
+import io.twinlog.transactions.state.MemoryState;
+import io.twinlog.transactions.state.MemoryTables;
+import io.twinlog.transactions.state.OldRows;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Builds the memory state from committed entries and copies, and tells watches and clients what has changed. */
+final class Applier implements Backlog.Listener, AutoCloseable {
+
+    private final Consumer<Schema> onSchema;
+    private final Watches watches;
+    private final Shrinkage shrinkage;
+    private final Consumer<byte[]> onMark;
+    /** The tables of earlier epochs, which are given back a little in each pass. */
+    private final Deque<MemoryTables> retired = new ArrayDeque<>();
+
+    private EngineContext context;
+    private Backlog backlog;
+    private long appliedIndex;
+    private boolean copying;
+
+    Applier(EngineContext context, Consumer<Schema> onSchema, Consumer<byte[]> onMark, Watches watches) {
+        this.context = context;
+        this.onSchema = onSchema;
+        this.onMark = onMark;
+        this.watches = watches;
+        this.shrinkage = new Shrinkage(context.clock().nowNanos());
+        this.backlog = newBacklog();
+    }
+
+    private Backlog newBacklog() {
+        return new Backlog(
+                memory(),
+                context.gate(),
+                context.threads(),
+                context.clock(),
+                context.settings().batchBytes(),
+                this);
+    }
+
+    /** There is a new backlog after each {@link #clear}. */
+    Backlog backlog() {
+        return backlog;
+    }
+
+    /** There is a new backlog after each {@link #clear}. */
+    EngineContext context() {
+        return context;
+    }
+
+    MemoryState memory() {
+        return context.memory();
+    }
+
+    /**
+     * The index of the last entry that was taken. That entry may still be in the {@link #backlog}, unless it registered
+     * a lock manager.
+     */
+    long appliedIndex() {
+        return appliedIndex;
+    }
+
+    boolean isCopying() {
+        return copying;
+    }
+
+    /** What the tables have taken from the system, with those of earlier epochs. */
+    long reservedBytes() {
+        long bytes = memory().tables().store().reservedBytes();
+        return retired.isEmpty()
+                ? bytes
+                : bytes
+                        + retired.stream()
+                                .mapToLong(tables -> tables.store().reservedBytes())
+                                .sum();
+    }
+
+    /** Whether the tables are no half-made copy, and a lock manager has registered in them. */
+    boolean isWhole() {
+        return !copying && memory().registration() != 0;
+    }
+
+    void apply(long index, byte[] entry, Role role) {
+        appliedIndex = index;
+        if (role instanceof Role.Leading leading) {
+            // This node made the entry, so its tables hold the rows already.
+            leading.manager().onCommitted(index, this::onCommitted);
+            return;
+        }
+        backlog.add(index, entry);
+        if (!copying) {
+            announceSchema();
+        }
+    }
+
+    private void onCommitted(long index, byte[] entry, byte[] oldRows, int oldRowsLength) {
+        onApplied(
+                index,
+                entry,
+                OldRows.of(new ByteSource(oldRows, 0, oldRowsLength)),
+                memory().committed().position());
+    }
+
+    @Override
+    public void onApplied(long index, byte[] entry, OldRows oldRows, long lastPosition) {
+        if (!copying) {
+            announceSchema();
+            watches.onApplied(index, entry, oldRows, lastPosition);
+        }
+    }
+
+    @Override
+    public void onMark(byte[] mark) {
+        if (!copying) {
+            onMark.accept(mark);
+        }
+    }
+
+    private void announceSchema() {
+        onSchema.accept(memory().committed().schema());
+    }
+
+    void clear(HistoryId history, long hashSeed) {
+        retired.add(memory().tables());
+        MemoryState empty = new MemoryState(context.gate(), history, hashSeed, context.diskRows());
+        memory().credentialChanges().passListenerTo(empty.credentialChanges());
+        context = context.with(empty);
+        backlog = newBacklog();
+        appliedIndex = 0;
+        copying = false;
+
+        watches.restartAt(new Version(history.epoch(), 0));
+    }
+
+    /** A part that is read from a lock manager's tail goes only once that is committed. */
+    void readCopy(byte[] cursor, Consumer<CopyPart> done, Role role) {
+        Supplier<Runnable> reader = () -> {
+            MemoryCopy copy = new MemoryCopy(
+                    memory(),
+                    cursor,
+                    context.settings().copyPartBytes(),
+                    context.logs().featureLevel());
+            return () -> done.accept(new CopyPart(appliedIndex, copy.content(), copy.next()));
+        };
+        if (role instanceof Role.Leading leading) {
+            leading.manager().atTail(reader);
+        } else {
+            backlog.finishAll();
+            context.gate().shut();
+            reader.get().run();
+        }
+    }
+
+    void installCopy(CopyPart part) {
+        copying = true;
+        MemoryCopy.install(context.gate(), memory(), backlog, part.content());
+        appliedIndex = part.index();
+        if (part.next() == null) {
+            backlog.finishAll();
+            copying = false;
+            watches.restartAt(new Version(memory().epoch(), memory().position()));
+            announceSchema();
+        }
+    }
+
+    /** Does a little of the tables' upkeep. Returns whether there is more that can be done at once. */
+    boolean maintain() {
+        if (context.gate().isLent()) {
+            return false;
+        }
+        if (!retired.isEmpty() && !storeOf(retired.getFirst()).releaseSome()) {
+            storeOf(retired.removeFirst()).close();
+        }
+        MemoryTables tables = memory().tables();
+        return (tables.store().needsMaintenance() && maintain(tables)) || !retired.isEmpty();
+    }
+
+    private boolean maintain(MemoryTables tables) {
+        if (shrinkage.isFast(tables.store(), context.clock().nowNanos())) {
+            return false;
+        }
+        MemoryStore store = storeOf(tables);
+        long usedBefore = store.usedBytes();
+        boolean more = store.maintain();
+        shrinkage.disregard(usedBefore - store.usedBytes());
+        return more;
+    }
+
+    private MemoryStore storeOf(MemoryTables tables) {
+        return tables.store(context.gate().shut());
+    }
+
+    /** The workers' threads must have ended. */
+    @Override
+    public void close() {
+        Gate.Shut shut = context.gate().shutForGood();
+        retired.forEach(tables -> tables.store(shut).close());
+        memory().tables().store(shut).close();
+    }
+}

@@ -1,0 +1,100 @@
+package io.twinlog.node.replica;
+
+import io.twinlog.cluster.Logs;
+import io.twinlog.ports.Clock;
+import io.twinlog.ports.Store;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Limits;
+import io.twinlog.transactions.diskrows.DiskReader;
+import io.twinlog.transactions.diskrows.DiskRows;
+import io.twinlog.transactions.diskrows.Found;
+import io.twinlog.transactions.diskrows.StoreReader;
+import io.twinlog.transactions.diskrows.Wanted;
+import io.twinlog.transactions.state.DiskState;
+import io.twinlog.transactions.state.Quarantine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Where a node's disk rows come from: its table store, helped on the lock manager by the followers'; or on a read
+ * replica the node that feeds it.
+ */
+final class DiskSource implements DiskReader {
+    private final Logs logs;
+    private final Clock clock;
+    private final FollowerReads followers;
+    private final StoreReader store;
+    private final PeerCalls calls;
+    private final Supplier<Quarantine> quarantine;
+
+    DiskSource(
+            Logs logs,
+            Clock clock,
+            Store tables,
+            DiskState disk,
+            DiskRows rows,
+            PeerCalls calls,
+            Supplier<Quarantine> quarantine) {
+        this.quarantine = quarantine;
+        this.logs = logs;
+        this.clock = clock;
+        this.followers = new FollowerReads(
+                logs,
+                clock,
+                calls,
+                found -> rows.isUsable(found) && !quarantine.get().distrustsOtherDisks());
+        this.store = new StoreReader(tables, disk, clock, followers);
+        this.calls = calls;
+    }
+
+    @Override
+    public void fetch(List<Wanted> wanted, Asker asker, Consumer<List<Found>> done) {
+        String source = logs.replicaSource();
+        if (source == null) {
+            store.fetch(wanted, asker, done);
+        } else {
+            byte[] question = new ByteSink().writeList(wanted, Wanted::write).toByteArray();
+            calls.ask(
+                    source,
+                    PeerCalls.Question.DISK_ROWS,
+                    question,
+                    answer -> done.accept(answer.readList(Found::read)));
+        }
+    }
+
+    @Override
+    public long waitNanos() {
+        return store.waitNanos();
+    }
+
+    void answerPeer(ByteSource question, Consumer<byte[]> reply) {
+        // A peer does not say when it gives up, but none waits longer than this.
+        long deadline = clock.nowNanos() + TimeUnit.MILLISECONDS.toNanos(Limits.READ_PATIENCE_MS);
+        List<Wanted> wanted = question.readList(Wanted::read);
+        long maxBytes = question.hasRemaining() ? question.readVarLong() : Long.MAX_VALUE;
+        fetch(wanted, () -> clock.nowNanos() > deadline, found -> reply.accept(encode(found, maxBytes)));
+    }
+
+    private byte[] encode(List<Found> found, long maxBytes) {
+        List<Found> sent = new ArrayList<>();
+        long room = maxBytes;
+        for (Found one : found) {
+            if (one.bytes() <= room
+                    && !quarantine.get().withholdsDiskRow(one.wanted().from())) {
+                room -= one.bytes();
+                sent.add(one);
+            }
+        }
+        return new ByteSink().writeList(sent, Found::write).toByteArray();
+    }
+
+    /** Starts the reads that wait for the table store. */
+    void poll() {
+        followers.giveUpOnLateAnswers();
+        store.poll();
+    }
+}

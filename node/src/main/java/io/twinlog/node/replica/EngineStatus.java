@@ -1,0 +1,60 @@
+package io.twinlog.node.replica;
+
+import io.twinlog.protocol.Version;
+import io.twinlog.transactions.admission.Budget;
+import io.twinlog.transactions.commit.Counters;
+import java.util.Map;
+
+/**
+ * One node's engine at one moment.
+ *
+ * @param registration the latest that this node has applied; zero before the epoch's first
+ * @param applied the last committed transaction here; its position also counts the epoch's writes so far
+ * @param memoryRows by the name of each memory table
+ * @param waiting calls that wait for a lock, the disk, the lock manager's word or their client
+ * @param callers what callers hold of each part of the node's {@link Budget}
+ */
+public record EngineStatus(
+        boolean isLockManager,
+        long registration,
+        String registeredNode,
+        Version applied,
+        long memoryUsedBytes,
+        long memoryReservedBytes,
+        long memoryLimitBytes,
+        long cacheBytes,
+        long cacheMisses,
+        Map<String, Long> memoryRows,
+        int connections,
+        int sessions,
+        int locks,
+        int waiting,
+        long leases,
+        int watches,
+        long historyBytes,
+        Map<String, Budget.Use> callers,
+        Counters.Totals totals) {
+
+    public long callerBytes() {
+        return callers.values().stream().mapToLong(Budget.Use::usedBytes).sum();
+    }
+
+    /**
+     * @param transaction the same for all locks of one transaction
+     * @param key the leading key columns, or where a range starts; empty for a whole table
+     * @param granted false if the transaction waits for it
+     * @param waiters how many wait for this transaction to end
+     */
+    public record LockView(
+            long transaction,
+            String table,
+            String key,
+            boolean range,
+            boolean exclusive,
+            boolean granted,
+            boolean committing,
+            int waiters) {}
+
+    /** @param remainingMs known only on the lock manager; elsewhere zero */
+    public record LeaseView(String lease, int ttlMs, long remainingMs, boolean closed, String principal) {}
+}

@@ -1,0 +1,80 @@
+package io.twinlog.node.replica;
+
+import io.twinlog.cluster.Logs;
+import io.twinlog.node.leader.EngineSettings;
+import io.twinlog.node.watches.Watches;
+import io.twinlog.storage.memory.SharedStore;
+import io.twinlog.transactions.diskrows.DiskRows;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Divides a node's memory off the heap. The memory tables come first. What they have not taken is lent to the row cache,
+ * the log's window and the watches' history, and is taken back as they grow.
+ */
+final class MemoryShares {
+    private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final EngineSettings settings;
+    private final Logs logs;
+    private final Applier applier;
+    private final DiskRows diskRows;
+    private final Watches watches;
+
+    private long tableLimitBytes;
+    private boolean wasCopying;
+    private long tablesReserved = -1;
+    private long nextReviewNanos = Long.MIN_VALUE;
+
+    MemoryShares(EngineSettings settings, Logs logs, Applier applier, DiskRows diskRows, Watches watches) {
+        this.settings = settings;
+        this.logs = logs;
+        this.applier = applier;
+        this.diskRows = diskRows;
+        this.watches = watches;
+        tableLimitBytes = settings.tableBytes();
+        logs.declareTableLimit(tableLimitBytes);
+    }
+
+    /** The smallest among the seats, since each of them holds every row. */
+    long tableLimitBytes() {
+        return tableLimitBytes;
+    }
+
+    /** It needs no timer, since nothing grows without a pass. */
+    void poll(long nowNanos) {
+        // A copy can end between two reviews, and its last rows are written only as it ends.
+        boolean joins = wasCopying || applier.isCopying();
+        wasCopying = applier.isCopying();
+        if (!joins && nowNanos < nextReviewNanos && applier.reservedBytes() == tablesReserved) {
+            return;
+        }
+        nextReviewNanos = nowNanos + REVIEW_NANOS;
+        tablesReserved = applier.reservedBytes();
+        lendTheRest();
+
+        SharedStore tables = applier.memory().tables().store();
+        tables.setCeiling(settings.tableBytes() + (settings.sharedBytes() - settings.tableBytes()) / 2);
+        long used = tables.usedBytes();
+        tableLimitBytes = logs.smallestTableLimit(used);
+        // A seat that already holds whole tables keeps them, since the majority may count on it. The lock manager stays
+        // within that seat's limit.
+        boolean joinsWithLess = joins && logs.largestTableLimit() > settings.tableBytes();
+        if (used > settings.sharedBytes() && (joinsWithLess || logs.replicaSource() != null)) {
+            logs.halt("the memory tables are larger than the " + (settings.tableBytes() >> 20)
+                    + " MiB that this node has for them, so it takes no part. Start it with a larger --memory");
+        }
+    }
+
+    /** The cache gives memory back only as it is compacted, so the rings make up for it meanwhile. */
+    private void lendTheRest() {
+        long least = (settings.sharedBytes() - settings.tableBytes()) / 4;
+        long spare = Math.max(least, settings.sharedBytes() - settings.unlentBytes() - tablesReserved);
+        long cache = Math.min(settings.cacheBytes(), spare * 2 / 5);
+
+        // A sixth of the cache's share is left for the holes between its rows.
+        diskRows.setBudget(Math.min(settings.cacheBytes(), spare / 3));
+        long rings = Math.max(least / 2, spare - Math.max(cache, diskRows.reservedBytes()));
+        logs.resizeWindow(rings * 2 / 3);
+        watches.resizeHistory(rings / 3);
+    }
+}

@@ -1,0 +1,48 @@
+package io.twinlog.node.sessions;
+
+import io.twinlog.transactions.admission.Pool;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One session's calls that wait for the disk. While they are many, no more of its calls are taken, so its credit shrinks and none
+ * has to be refused. If the disk has stopped altogether they are taken after all, since they may not need it.
+ */
+final class DiskBacklog {
+    private static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long LEAST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MOST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    // The part of the room for waiting calls that counts as many, when waits are short and when they are long.
+    private static final int PART_IF_QUICK = 4;
+    private static final int PART_IF_SLOW = 32;
+
+    private final Pool.Account waiting;
+    private final long roomBytes;
+    private int calls;
+    private long movedNanos;
+    private long lastWaitNanos;
+
+    DiskBacklog(Pool.Account waiting, long roomBytes) {
+        this.waiting = waiting;
+        this.roomBytes = roomBytes;
+    }
+
+    void onWaitBegun(long nowNanos) {
+        movedNanos = calls++ == 0 ? nowNanos : movedNanos;
+    }
+
+    /** @param served false if the call was refused */
+    void onWaitEnded(boolean served, long beganNanos, long nowNanos) {
+        calls--;
+        if (served) {
+            movedNanos = nowNanos;
+            lastWaitNanos = nowNanos - beganNanos;
+        }
+    }
+
+    boolean isFull(long nowNanos) {
+        return calls > 0
+                && waiting.heldBytes() > roomBytes / (lastWaitNanos > LONG_WAIT_NANOS ? PART_IF_SLOW : PART_IF_QUICK)
+                && nowNanos - movedNanos < Math.clamp(2 * lastWaitNanos, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
+    }
+}

@@ -1,0 +1,396 @@
+package io.twinlog.node.sessions;
+
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Limits;
+import io.twinlog.transactions.admission.Line;
+import io.twinlog.transactions.diskrows.Fetched;
+import io.twinlog.transactions.diskrows.Found;
+import io.twinlog.transactions.diskrows.Wanted;
+import io.twinlog.transactions.locks.LockOwner;
+import io.twinlog.transactions.state.MemoryState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's calls that wait: for a lock, disk rows, their turn in a line, or proof that a follower is current. They hold up no other call. */
+final class ParkedCalls {
+    /** After this long, a read on a follower is better off at the lock manager. */
+    private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.READ_PATIENCE_MS);
+
+    private static final long EXPIRY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final String SPARE_NODE =
+            "a node to spare, since it is heavy and the last lock manager ended under it";
+
+    /** A review wakes disk commits with this much in results. More would run again only to find the room taken. */
+    private static final long WOKEN_RESULT_BYTES = 8 << 20;
+
+    /** A disk commit that finds room in this last part of its time is refused, since its answer might come too late. */
+    private static final int LAST_PART = 8;
+
+    private static final long NOT_FOR_DISK = Long.MIN_VALUE;
+    private static final Failure NO_ROOM = ErrorCode.OVERLOADED.failure("too many calls are waiting on this node");
+    private static final Failure DISK_BUSY = ErrorCode.OVERLOADED.failure("too many reads are waiting for the disk");
+    private static final Failure LATE_READ =
+            ErrorCode.UNAVAILABLE.failure("this node could not reach a confirmed state, or its disk, in time");
+
+    /** One wait of one call. A wake-up that comes after it has ended does nothing. */
+    private final class Ticket {
+        final Call call;
+
+        /** What the call waits for, as an error message would say it. */
+        final String waitsFor;
+
+        Line.@Nullable Pass pass;
+
+        /** The size of the answer that it had no room for, if that is why it waits. */
+        int answerBytes;
+
+        /** For a disk commit, says whether that room has come. It throws a {@link Failure} if it will not. */
+        @Nullable
+        BooleanSupplier hasRoomForResult;
+
+        /** When it began to wait for the disk, if it does. */
+        long diskWaitBeganNanos = NOT_FOR_DISK;
+
+        Ticket(Call call, String waitsFor) {
+            this.call = call;
+            this.waitsFor = waitsFor;
+        }
+
+        boolean isVoid() {
+            return !equals(parked.get(call));
+        }
+
+        Line.Pass join(Line.Caller line, long weight, long deadlineNanos) {
+            pass = line.join(weight, deadlineNanos, () -> worker.execute(() -> wake(this)));
+            return pass;
+        }
+    }
+
+    private record Alarm(long atNanos, List<Ticket> tickets) {}
+
+    /** The calls that wait for one transaction's locks. */
+    private final class Blocked extends LockOwner.Waiters {
+        final LockOwner holder;
+        final List<Ticket> bystanders = new ArrayList<>();
+        final List<Ticket> lockers = new ArrayList<>();
+
+        Blocked(LockOwner holder) {
+            this.holder = holder;
+            holder.add(this);
+        }
+
+        void add(Ticket ticket) {
+            (ticket.call.transaction == null ? bystanders : lockers).add(ticket);
+            recount();
+        }
+
+        void dropVoidTickets() {
+            bystanders.removeIf(Ticket::isVoid);
+            lockers.removeIf(Ticket::isVoid);
+            recount();
+        }
+
+        private void recount() {
+            setCount(bystanders.size() + lockers.size(), bystanders.size());
+        }
+
+        @Override
+        protected void onReleased(long pauseNanos) {
+            worker.execute(() -> {
+                blocked.remove(holder, this);
+                bystanders.forEach(ParkedCalls.this::wake);
+                alarms.add(new Alarm(place.clock.nowNanos() + pauseNanos, lockers));
+            });
+        }
+    }
+
+    private final Worker worker;
+    private final Workplace place;
+    private final Map<Call, Ticket> parked = new LinkedHashMap<>();
+    private final Map<LockOwner, Blocked> blocked = new LinkedHashMap<>();
+    private final Queue<Alarm> alarms = new PriorityQueue<>(Comparator.comparingLong(Alarm::atNanos));
+
+    /** The reads of this pass that need proof, which they share. */
+    private List<Ticket> unasked = new ArrayList<>();
+
+    private @Nullable MemoryState unaskedIn;
+    private long nextExpiryNanos;
+    private long wokenResultBytes;
+
+    ParkedCalls(Worker worker) {
+        this.worker = worker;
+        this.place = worker.place;
+    }
+
+    void awaitCurrent(Call call, MemoryState memory) {
+        if (!memory.equals(unaskedIn)) {
+            ask();
+            unaskedIn = memory;
+        }
+        Ticket ticket = new Ticket(call, "the lock manager's word");
+        if (park(ticket, true)) {
+            unasked.add(ticket);
+        }
+    }
+
+    /** Runs at the end of each pass. */
+    void ask() {
+        List<Ticket> tickets = unasked;
+        MemoryState memory = unaskedIn;
+        unaskedIn = null;
+        if (memory != null && !tickets.isEmpty()) {
+            unasked = new ArrayList<>();
+            Runnable proved = () -> tickets.forEach(ticket -> onCurrent(ticket, memory));
+            place.threads.onLoop(() -> worker.desk.whenCurrent(memory, () -> worker.execute(proved)));
+        }
+    }
+
+    private void onCurrent(Ticket ticket, MemoryState memory) {
+        if (!ticket.isVoid()) {
+            ticket.call.currentIn = memory;
+            wake(ticket);
+        }
+    }
+
+    void awaitRelease(Call call, LockOwner holder) {
+        Ticket ticket = new Ticket(call, "a lock");
+        call.timesBlocked += call.transaction == null ? 1 : 0;
+        if (call.transaction == null && call.hasMetLocksOften()) {
+            call.takesLocks = true;
+            call.session.intake.wake(call);
+        } else if (park(ticket, false)) {
+            blocked.computeIfAbsent(holder, Blocked::new).add(ticket);
+        }
+    }
+
+    /** For a heavy call that the workplace {@link Workplace#suspects suspects}. It is known never to have committed. */
+    void awaitSpareNode(Call call) {
+        call.dropOneShotLocks();
+        var _ = park(new Ticket(call, SPARE_NODE), false);
+    }
+
+    /** For a disk commit whose result has no room until earlier commits have ended. */
+    void awaitRoomForResult(Call call, int bytes, BooleanSupplier hasRoom) {
+        call.dropOneShotLocks();
+        Ticket ticket = new Ticket(call, "the disk log");
+        ticket.answerBytes = bytes;
+        ticket.hasRoomForResult = hasRoom;
+        var _ = park(ticket, true);
+    }
+
+    void awaitRows(Call call, List<Wanted> missed) {
+        if (call.fetched == null && !place.diskRows.canFetchWithin(call.deadlineNanos - place.clock.nowNanos())) {
+            call.session.intake.refuse(call, DISK_BUSY);
+            return;
+        }
+        Fetched fetched = call.fetched != null
+                ? call.fetched
+                : new Fetched().by(call.session.link().principal());
+        call.fetched = fetched;
+        call.wantedBytes = missed.stream().mapToLong(Wanted::bytes).sum();
+        Ticket ticket = new Ticket(call, "a disk read");
+        if (park(ticket, true)) {
+            countAsDiskWait(ticket);
+            Consumer<List<Found>> done = found -> worker.execute(() -> onRows(ticket, fetched, found));
+            place.threads.onLoop(() -> worker.desk.fetch(missed, fetched, done));
+        }
+    }
+
+    private void onRows(Ticket ticket, Fetched fetched, List<Found> found) {
+        if (!ticket.isVoid()) {
+            fetched.addAll(found);
+            ticket.call.wantedBytes = 0;
+            end(ticket, ticket.call.chargeForWaiting(true) ? null : NO_ROOM);
+        }
+    }
+
+    /** Each of these three returns true if it is the call's turn. Otherwise the call waits for that, or has been refused. */
+    boolean mayRunLarge(Call call) {
+        if (call.runPass != null) {
+            return true;
+        }
+        Ticket ticket = new Ticket(call, "its turn to run");
+        // A call that may have run would be refused with an unknown outcome, so it waits for as long as it can.
+        call.runPass = ticket.join(call.session.largeRuns, 1, call.mayHaveRun ? Long.MAX_VALUE : call.deadlineNanos);
+        return awaitTurn(ticket, call.runPass);
+    }
+
+    boolean mayAnswer(Call call, int bytes) {
+        if (call.session.answers.hasShareFor(bytes)) {
+            call.answerPass = Call.leave(call.answerPass);
+        } else if (call.answerPass == null) {
+            Ticket ticket = new Ticket(call, "room for its answer");
+            ticket.answerBytes = bytes;
+            call.answerPass = ticket.join(call.session.largeAnswers, 1, call.deadlineNanos);
+            return awaitTurn(ticket, call.answerPass);
+        }
+        return true;
+    }
+
+    boolean mayCommitOnDisk(Call call, long weight) {
+        if (call.diskPass != null && call.diskPass.weight() >= weight / 2) {
+            return true;
+        }
+        Ticket ticket = new Ticket(call, "the disk log");
+        call.diskPass = Call.leave(call.diskPass);
+        call.diskPass = ticket.join(call.session.diskCommits, weight, call.deadlineNanos);
+        boolean admitted = awaitTurn(ticket, call.diskPass);
+        if (!ticket.isVoid()) {
+            countAsDiskWait(ticket);
+        }
+        return admitted;
+    }
+
+    private void countAsDiskWait(Ticket ticket) {
+        ticket.diskWaitBeganNanos = place.clock.nowNanos();
+        ticket.call.session.diskBacklog.onWaitBegun(ticket.diskWaitBeganNanos);
+    }
+
+    private boolean awaitTurn(Ticket ticket, Line.Pass pass) {
+        Call call = ticket.call;
+        if (pass.isAdmitted()) {
+            return true;
+        } else if (!pass.equals(call.runPass)) {
+            call.leaveRunLine();
+        }
+        parked.put(call, ticket);
+        if (pass.isOut()) {
+            wake(ticket);
+        } else if (!call.chargeForWaiting(true)) {
+            end(ticket, NO_ROOM);
+        }
+        return false;
+    }
+
+    /** Returns false, having refused the call, if there is no room. */
+    private boolean park(Ticket ticket, boolean briefly) {
+        Call call = ticket.call;
+        call.leaveLines();
+        if (call.session.isOutOfHeap() || !call.chargeForWaiting(briefly)) {
+            call.session.intake.refuse(call, NO_ROOM);
+            return false;
+        }
+        if (!(place.view() instanceof View.Leading)) {
+            call.deadlineNanos = Math.min(call.deadlineNanos, place.clock.nowNanos() + PATIENCE_NANOS);
+        }
+        parked.put(call, ticket);
+        return true;
+    }
+
+    /** Does nothing unless the call waits. */
+    void wake(Call call) {
+        Ticket ticket = parked.get(call);
+        if (ticket != null) {
+            wake(ticket);
+        }
+    }
+
+    private void wake(Ticket ticket) {
+        end(ticket, ticket.pass == null || !ticket.pass.isOut() ? null : tooLate(ticket));
+    }
+
+    private static Failure tooLate(Ticket ticket) {
+        return ErrorCode.OVERLOADED.failure("the request would wait for " + ticket.waitsFor + " past its deadline");
+    }
+
+    /** The call is refused, or else runs again. It then keeps only the passes that have been admitted. */
+    private void end(Ticket ticket, @Nullable Failure refusal) {
+        Call call = ticket.call;
+        if (!parked.remove(call, ticket)) {
+            return;
+        }
+        if (ticket.diskWaitBeganNanos != NOT_FOR_DISK) {
+            call.session.diskBacklog.onWaitEnded(refusal == null, ticket.diskWaitBeganNanos, place.clock.nowNanos());
+        }
+        if (refusal != null) {
+            call.session.intake.refuse(call, refusal);
+            return;
+        } else if (ticket.pass != null && !ticket.pass.isAdmitted()) {
+            call.leaveLines();
+        }
+        call.session.intake.wake(call);
+    }
+
+    /** Runs each parked call again from the start, since it began to wait under other rules. */
+    void wakeAll() {
+        blocked.clear();
+        List.copyOf(parked.values()).forEach(this::wake);
+    }
+
+    /** A session has closed, and others may wait for its locks. */
+    void reviewSoon() {
+        nextExpiryNanos = Math.min(nextExpiryNanos, place.clock.nowNanos() + EXPIRY_PERIOD_NANOS / 4);
+    }
+
+    int count() {
+        return parked.size();
+    }
+
+    /** Wakes the calls whose pause is over, and ends the calls and transactions whose time is up or whose caller is gone. */
+    void poll(long nowNanos) {
+        while (!alarms.isEmpty() && alarms.element().atNanos <= nowNanos) {
+            alarms.remove().tickets.forEach(this::wake);
+        }
+        if (hasDeadlines() && nowNanos >= nextExpiryNanos) {
+            nextExpiryNanos = nowNanos + EXPIRY_PERIOD_NANOS;
+            wokenResultBytes = 0;
+            List.copyOf(parked.values()).forEach(ticket -> review(ticket, nowNanos));
+            worker.transactions.expire(nowNanos);
+            blocked.values().forEach(Blocked::dropVoidTickets);
+        }
+    }
+
+    private void review(Ticket ticket, long nowNanos) {
+        Call call = ticket.call;
+        if (nowNanos >= call.deadlineNanos || call.isOrphan()) {
+            String why = "the request's time ran out while it waited for " + ticket.waitsFor;
+            end(ticket, call.binding == null ? LATE_READ : ErrorCode.TIMED_OUT.failure(why));
+        } else if (ticket.hasRoomForResult != null) {
+            reviewRoomForResult(ticket, ticket.hasRoomForResult, nowNanos);
+        } else if (ticket.answerBytes > 0 && call.session.answers.hasShareFor(ticket.answerBytes)) {
+            wake(ticket);
+        } else if (ticket.waitsFor.equals(SPARE_NODE) && !place.suspects(call)) {
+            wake(ticket);
+        }
+    }
+
+    private void reviewRoomForResult(Ticket ticket, BooleanSupplier hasRoom, long nowNanos) {
+        try {
+            if (wokenResultBytes >= WOKEN_RESULT_BYTES || !hasRoom.getAsBoolean()) {
+                return;
+            }
+        } catch (Failure refusal) {
+            end(ticket, refusal);
+            return;
+        }
+        Call call = ticket.call;
+        if (call.deadlineNanos - nowNanos < TimeUnit.MILLISECONDS.toNanos(call.encoded.timeoutMs()) / LAST_PART) {
+            end(ticket, tooLate(ticket));
+        } else {
+            wokenResultBytes += ticket.answerBytes;
+            wake(ticket);
+        }
+    }
+
+    private boolean hasDeadlines() {
+        return !parked.isEmpty() || !worker.transactions.isEmpty();
+    }
+
+    /** The nanoseconds until {@link #poll} has more to do. */
+    long waitNanos(long nowNanos) {
+        long next = Math.min(
+                hasDeadlines() ? nextExpiryNanos : Long.MAX_VALUE,
+                alarms.isEmpty() ? Long.MAX_VALUE : alarms.element().atNanos);
+        return next == Long.MAX_VALUE ? next : Math.max(0, next - nowNanos);
+    }
+}

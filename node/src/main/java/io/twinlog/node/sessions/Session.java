@@ -1,0 +1,366 @@
+package io.twinlog.node.sessions;
+
+import io.twinlog.ports.Access;
+import io.twinlog.ports.Authenticator;
+import io.twinlog.ports.NodeLog;
+import io.twinlog.ports.Outlet;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.wire.EncodedCall;
+import io.twinlog.protocol.wire.EncodedProgram;
+import io.twinlog.protocol.wire.RequestDecoder;
+import io.twinlog.protocol.wire.Wire;
+import io.twinlog.transactions.admission.FairQueue;
+import io.twinlog.transactions.admission.Line;
+import io.twinlog.transactions.admission.Pool;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/**
+ * One caller of a node, over a socket or within the process: its bytes, rights, programs and replies. Only its worker's
+ * thread may use it. Frames are screened as they arrive, so that what must not wait behind the caller's other calls does
+ * not, and the {@link Intake} takes the rest in order.
+ */
+public final class Session {
+    private static final Logger LOG = NodeLog.of(Session.class);
+
+    /** Room for a hello with the longest token. */
+    private static final int FIRST_FRAME_BYTES = 4 * Wire.TOKEN_BYTES;
+
+    private static final int CLIENT_COUNT_STEP = 256;
+    private static final int LEAST_READ_BYTES = 512;
+    private static final long SOON_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long LATER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long LONGEST_FRAME_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    // How long a caller may hold memory that others need, by not sending more of a frame or by not reading.
+    private static final long HURRIED_FRAME_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long HURRIED_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    final Worker worker;
+    final Pool.Account requests;
+    final Pool.Account waiting;
+    final Pool.Account answers;
+    final Line.Caller largeRuns;
+    final Line.Caller largeAnswers;
+    final Line.Caller diskCommits;
+    final DiskBacklog diskBacklog;
+    final Inbox inbox;
+    final Outbox outbox;
+    final Intake intake;
+    private final Workplace place;
+    private final Outlet outlet;
+    private final Authenticator authenticator;
+    private @Nullable LoopLink link;
+
+    /** The protocol version, or zero until the node has welcomed the caller. */
+    private int version;
+
+    /** How far the client's clock is ahead. A transaction's first attempt shows all of that. */
+    private long clockLeadMicros = Long.MIN_VALUE;
+
+    private int clientCountTold;
+    private boolean reading = true;
+    private boolean hungUp;
+    private boolean closed;
+
+    Session(Worker worker, Outlet outlet, Authenticator authenticator) {
+        this.worker = worker;
+        this.place = worker.place;
+        this.outlet = outlet;
+        this.authenticator = authenticator;
+        requests = place.budget.requests().newAccount();
+        waiting = place.budget.waiting().newAccount();
+        answers = place.budget.answers().newAccount();
+        diskBacklog = new DiskBacklog(waiting, place.budget.waiting().capacityBytes());
+        inbox = new Inbox(worker.frameBuffers, requests, place.budget.requests().beside());
+        outbox = new Outbox(place, worker.replies, outlet, answers, () -> worker.attendTo(this));
+        largeRuns = place.budget.largeRun().newCaller();
+        largeAnswers = place.budget.largeAnswer().newCaller();
+        diskCommits = place.budget.diskLog().newCaller();
+        intake = new Intake(this);
+    }
+
+    /** Makes a session for the store's own calls, which need no hello. */
+    Session(Worker worker, Outlet outlet) {
+        this(worker, outlet, Authenticator.OPEN);
+        link = new LoopLink(this, Access.unchecked(FairQueue.OWN_WORK));
+        identify(link.access());
+        outbox.sendNoSchema();
+    }
+
+    private void identify(Access access) {
+        intake.identify(access);
+        List.of(largeRuns, largeAnswers, diskCommits).forEach(caller -> caller.belongTo(access.principal()));
+    }
+
+    /** Whether its caller is a part of the node itself. */
+    boolean isOwn() {
+        return outlet instanceof LocalCaller.Decoder;
+    }
+
+    /** Whether it may leave no more calls or transactions waiting, since they may keep more than they are charged. */
+    boolean isOutOfHeap() {
+        return worker.heap.isNearlyFull()
+                && !isOwn()
+                && waiting.heldBytes() >= place.budget.waiting().grainBytes();
+    }
+
+    /** Puts a transaction's age on this node's clock, so that a client whose own is ahead does not lose every conflict. */
+    long ageHere(long age, long nowMicros) {
+        clockLeadMicros = Math.max(clockLeadMicros, age - nowMicros);
+        return age - clockLeadMicros;
+    }
+
+    /** How many bytes to read for it at a time. What is read cannot be refused, so it shrinks with the node's room. */
+    public int readLimit() {
+        long room = version == 0 ? 0 : place.budget.requests().freeBytes() / 64;
+        return Math.clamp(room, LEAST_READ_BYTES, Wire.BATCH_BYTES);
+    }
+
+    /** Takes all of the bytes, which follow the protocol's magic number, and keeps none of the buffer. */
+    public void receive(ByteBuffer bytes) {
+        if (closed) {
+            return;
+        }
+        try {
+            long now = place.clock.nowNanos();
+            ByteBuffer in = inbox.afterStash(bytes);
+            while (takesFrames()) {
+                Inbox.Frame frame =
+                        inbox.assemble(in, link == null ? FIRST_FRAME_BYTES : Wire.REQUEST_FRAME_BYTES, now);
+                if (frame == null) {
+                    break;
+                }
+                screen(frame);
+            }
+            if (!closed) {
+                inbox.stash(in, !bytes.hasRemaining());
+                setReading();
+            }
+        } catch (MalformedException e) {
+            closeAsMalformed(e);
+        }
+    }
+
+    private boolean takesFrames() {
+        return !closed && (link == null || (version != 0 && (hungUp || !outbox.isCongested())));
+    }
+
+    private void setReading() {
+        boolean wanted = !inbox.isHeldUp();
+        if (wanted != reading) {
+            reading = wanted;
+            outlet.setReading(wanted);
+        }
+        if (!wanted || inbox.isArriving()) {
+            worker.attendTo(this);
+        }
+    }
+
+    private void screen(Inbox.Frame frame) {
+        if (link == null) {
+            greet(Objects.requireNonNull(inbox.unread()));
+            return;
+        }
+        ByteSource in = frame.messages();
+        int start = in.position();
+        boolean pinged = false;
+        while (in.hasRemaining() && !closed) {
+            RequestDecoder.checkStart(in.position() - start);
+            if (EncodedCall.comesNext(in)) {
+                intake.screenCall(frame, in);
+            } else if (EncodedProgram.comesNext(in)) {
+                var _ = EncodedProgram.read(in);
+            } else {
+                pinged |= screen(RequestDecoder.read(in), link);
+            }
+        }
+        if (pinged) {
+            outbox.send(place.pong());
+            tellTime();
+            tellClientCount();
+        }
+        intake.onFrame();
+    }
+
+    /** Returns true for a ping. */
+    private boolean screen(Request request, LoopLink loop) {
+        switch (request) {
+            case Request.Confirm confirm -> {
+                intake.noteConfirmed(confirm);
+                loop.hand(confirm, Long.BYTES * confirm.except().length);
+            }
+            case Request.Goodbye _ -> {
+                loop.hand(request, 0);
+                close(true);
+            }
+            case Request.Hello _ -> throw new MalformedException("a connection has only one hello");
+            default -> {}
+        }
+        return request instanceof Request.Ping;
+    }
+
+    private void greet(ByteSource in) {
+        if (!RequestDecoder.isHelloNext(in)
+                || !(RequestDecoder.read(in) instanceof Request.Hello hello)
+                || in.hasRemaining()) {
+            throw new MalformedException("a connection must begin with a hello, alone in its frame");
+        }
+        try {
+            link = new LoopLink(this, authenticator.admit(hello.token(), this::onRevoked));
+            identify(link.access());
+            link.hand(hello, 0);
+        } catch (Failure failure) {
+            outbox.send(new Reply.Rejected(failure.code(), failure.getMessage()));
+            close(true);
+        }
+    }
+
+    /** Runs on any thread. */
+    private void onRevoked() {
+        outbox.silence();
+        worker.execute(() -> close(false));
+    }
+
+    /** The node's steady clock, from which a client tells it when each call was made. */
+    private void tellTime() {
+        outbox.send(new Reply.Clock(TimeUnit.NANOSECONDS.toMicros(place.clock.nowNanos())));
+    }
+
+    /** The more clients a node has, the less often each may ask it anything while all of them wait. */
+    private void tellClientCount() {
+        int count = place.sessions.get() / CLIENT_COUNT_STEP * CLIENT_COUNT_STEP;
+        if (count != clientCountTold && version >= Wire.RELEASE_0_6_VERSION) {
+            clientCountTold = count;
+            outbox.send(new Reply.ClientCount(count));
+        }
+    }
+
+    /** A reply from the loop, made when this schema was the last committed. */
+    void deliver(Reply reply, Schema schema) {
+        if (reply instanceof Reply.Done
+                || reply instanceof Reply.Changes
+                || reply instanceof Reply.SharedChanges
+                || reply instanceof Reply.WatchEnded
+                || reply instanceof Reply.Attached) {
+            outbox.sendIfNewer(schema);
+        }
+        if (reply instanceof Reply.AnswerTables(long sequence, Schema tables)) {
+            // A failover could otherwise queue a definition for every call in flight. A client that lacks them asks.
+            if (version >= Wire.RELEASE_0_6_VERSION && !outbox.isCongested()) {
+                outbox.send(new Reply.AnswerTables(sequence, tables.withoutRowData()));
+            }
+        } else {
+            outbox.send(reply);
+        }
+        boolean first = version == 0;
+        if (reply instanceof Reply.Welcome welcome) {
+            if (version < Wire.RELEASE_0_6_VERSION && welcome.version() >= Wire.RELEASE_0_6_VERSION) {
+                outbox.sendIdentities();
+            }
+            version = welcome.version();
+        }
+        if (first && version != 0) {
+            tellTime();
+            tellClientCount();
+            offerSchema();
+            receive(ByteBuffer.allocate(0));
+        }
+    }
+
+    /** Sends the latest schema unasked, now or when there is room. Several changes may then come as one. */
+    void offerSchema() {
+        Schema schema = worker.announcedSchema();
+        if (version == 0 || !outbox.lacks(schema)) {
+            return;
+        }
+        if (!outbox.hasBacklog() && outbox.canFollow(schema)) {
+            outbox.sendIfNewer(schema);
+        } else {
+            worker.attendTo(this);
+        }
+    }
+
+    /** Takes up whatever has had to wait. Returns the nanoseconds until it wants that again. */
+    long attend(long nowNanos) {
+        outbox.review();
+        if (!closed && isHoarding(nowNanos)) {
+            LOG.debug("Closing a connection that holds memory and neither sends nor reads");
+            close(false);
+        }
+        if (closed) {
+            return Long.MAX_VALUE;
+        }
+        offerSchema();
+        if (outbox.isCongested()) {
+            inbox.leaveLine();
+            intake.standAside();
+            return outbox.unreadNanos(nowNanos) < LATER_NANOS ? SOON_NANOS : LATER_NANOS;
+        }
+        if (inbox.isHeldUp()) {
+            receive(ByteBuffer.allocate(0));
+        }
+        if (intake.resume() || inbox.isHeldUp()) {
+            return SOON_NANOS;
+        }
+        return inbox.isArriving() || outbox.hasBacklog() || outbox.lacks(place.schema()) ? LATER_NANOS : Long.MAX_VALUE;
+    }
+
+    private boolean isHoarding(long nowNanos) {
+        Pool pool = place.budget.requests();
+        boolean holdsRequests = (requests.heldBytes() > pool.grainBytes() && pool.isShort())
+                || ((inbox.isBesidePool() || requests.heldBytes() > pool.grainBytes())
+                        && pool.beside().hasWaiters());
+        boolean holdsAnswers = outbox.holdsMemoryInDemand();
+        return inbox.unfinishedNanos(nowNanos) > (holdsRequests ? HURRIED_FRAME_NANOS : LONGEST_FRAME_NANOS)
+                || ((holdsRequests || holdsAnswers) && outbox.unreadNanos(nowNanos) > HURRIED_READ_NANOS);
+    }
+
+    LoopLink link() {
+        return Objects.requireNonNull(link);
+    }
+
+    boolean takesCredit() {
+        return version >= Wire.RELEASE_0_6_VERSION;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void closeAsMalformed(MalformedException problem) {
+        outlet.onMalformed(problem);
+        close(false);
+    }
+
+    /** The other end has closed, or the connection broke. */
+    public void onClosed() {
+        // Its goodbye may be among bytes that were put aside while its last answer was still going out.
+        hungUp = true;
+        receive(ByteBuffer.allocate(0));
+        close(false);
+    }
+
+    /** Calls that have not run are dropped. Their client never learns whether they arrived. */
+    void close(boolean gently) {
+        if (!closed) {
+            closed = true;
+            intake.close();
+            inbox.close();
+            outbox.close(gently);
+            worker.forget(this);
+            if (link != null) {
+                link.onClosed();
+            }
+        }
+    }
+}

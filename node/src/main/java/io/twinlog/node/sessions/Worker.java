@@ -1,0 +1,237 @@
+package io.twinlog.node.sessions;
+
+import io.twinlog.ports.Authenticator;
+import io.twinlog.ports.Outlet;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.wire.EncodedCall;
+import io.twinlog.transactions.admission.FairQueue;
+import io.twinlog.transactions.admission.HeapMeter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * One core's calls, from bytes to answers. Its thread gives each {@link Session} the bytes that have arrived, runs the
+ * tasks that the loop has sent, calls {@link #poll}, and sleeps until more arrives or the time that it returned is up.
+ */
+public final class Worker {
+    /** A batch takes no more calls once those that it has are this large. */
+    private static final int BATCH_BYTES = 64 << 10;
+
+    /** Filling a batch stops after this many sessions, even if none had anything to run. */
+    private static final int MOST_TURNS = 256;
+
+    private static final int MOST_SPARE_CALLS = 4 * Runner.CALLS;
+
+    /** Attending to sessions takes at most about a twentieth of the thread, however many need it. */
+    private static final long REST_PER_SESSION_NANOS = 5_000;
+
+    private static final long SOON_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    final int number;
+    final Workplace place;
+    final Desk desk;
+    final FairQueue<Intake> queue = new FairQueue<>();
+    final FrameBuffers frameBuffers = new FrameBuffers();
+    final ReplyWriter replies = new ReplyWriter();
+    final Transactions transactions = new Transactions();
+    final ParkedCalls parked;
+    final Runner runner;
+    final HeapMeter heap;
+
+    /** This object is used to step over calls as they arrive. */
+    final EncodedCall screened = new EncodedCall();
+
+    private final Set<Session> sessions = new LinkedHashSet<>();
+
+    /** The sessions that wait for something that sends no word, such as room or a socket that drains. */
+    private final Set<Session> unattended = new LinkedHashSet<>();
+
+    /** The sessions whose calls are in the batch. */
+    private final List<Intake> inTurn = new ArrayList<>();
+
+    private final ArrayDeque<Call> spareCalls = new ArrayDeque<>();
+    private final AtomicInteger viewsToCome = new AtomicInteger();
+    private Schema announcedSchema = Schema.EMPTY;
+    private long attendAtNanos = Long.MAX_VALUE;
+    private long restUntilNanos;
+    private volatile int parkedCount;
+
+    public Worker(int number, Workplace place, Desk desk) {
+        this.number = number;
+        this.place = place;
+        this.desk = desk;
+        this.heap = new HeapMeter(place.heap, place.programs::dropPlans);
+        this.parked = new ParkedCalls(this);
+        this.runner = new Runner(this);
+    }
+
+    public Workplace place() {
+        return place;
+    }
+
+    /** Call this on the worker's thread. */
+    public Session open(Outlet outlet, Authenticator authenticator) {
+        Session session = new Session(this, outlet, authenticator);
+        sessions.add(session);
+        place.sessions.incrementAndGet();
+        return session;
+    }
+
+    /** From any thread. The task runs on this worker's. */
+    public void execute(Runnable task) {
+        place.threads.onWorker(number, task);
+    }
+
+    /** Runs from the loop. */
+    public void onSchemaChanged() {
+        Schema committed = place.schema();
+        execute(() -> {
+            announcedSchema = committed;
+            List.copyOf(sessions).forEach(Session::offerSchema);
+        });
+    }
+
+    /** The latest that may be sent unasked. Answers from before any later one may still be among this worker's tasks. */
+    Schema announcedSchema() {
+        return announcedSchema;
+    }
+
+    /** Runs from the loop. */
+    public void onViewChanged() {
+        viewsToCome.incrementAndGet();
+        execute(() -> {
+            viewsToCome.decrementAndGet();
+            parked.wakeAll();
+        });
+    }
+
+    /** Whether answers from the node's time as the lock manager may still be among this worker's tasks. */
+    boolean isBehindView() {
+        return viewsToCome.get() > 0;
+    }
+
+    /** Whether its last pass ended before its batch did. */
+    public boolean isInBatch() {
+        return !runner.isIdle();
+    }
+
+    /** All the work that it has done for callers, counted in rows read. */
+    public long workDone() {
+        return queue.workDone();
+    }
+
+    /** From any thread: how many of its calls and transactions wait, for whatever it may be. */
+    public int waitingCount() {
+        return parkedCount;
+    }
+
+    /**
+     * Sends the answers that are ready, and runs at most one batch. Returns the nanoseconds until it wants another pass.
+     *
+     * @param steps it stops after this many, each about one call, even in the middle of a batch
+     */
+    public long poll(int steps) {
+        replies.flush();
+        long now = place.clock.nowNanos();
+        if (now >= attendAtNanos) {
+            attend(now);
+        }
+        parked.poll(now);
+        if (runner.isIdle()) {
+            fillBatch(now);
+        }
+        long sleep = 0;
+        for (int left = steps; left > 0 && sleep == 0 && !runner.isIdle(); left--) {
+            sleep = runner.step();
+        }
+        if (runner.isIdle()) {
+            for (Intake intake : inTurn) {
+                intake.endTurn(now);
+            }
+            inTurn.clear();
+            sleep = queue.waitNanos(place.clock);
+        }
+        parked.ask();
+        sleep = Math.min(sleep, parked.waitNanos(now));
+        int waiting = parked.count() + transactions.idle.size();
+        if (parkedCount != waiting) {
+            parkedCount = waiting;
+        }
+        replies.flush();
+        return Math.min(sleep, Math.max(0, attendAtNanos - now));
+    }
+
+    private void fillBatch(long nowNanos) {
+        queue.beginBatch(nowNanos);
+        long bytes = 0;
+        while (!queue.isEmpty() && !runner.isFull() && bytes < BATCH_BYTES && inTurn.size() < MOST_TURNS) {
+            Intake intake = Objects.requireNonNull(queue.next());
+            inTurn.add(intake);
+            for (boolean first = true; !runner.isFull() && bytes < BATCH_BYTES; first = false) {
+                Call call = intake.next(first, nowNanos);
+                if (call == null) {
+                    break;
+                }
+                runner.add(call);
+                // The store's own operations are long, and every later position of the log waits for this batch.
+                bytes += call.large || call.operation != null ? BATCH_BYTES : call.encoded.bytes();
+            }
+        }
+    }
+
+    Call newCall(Session session) {
+        return spareCalls.isEmpty() ? new Call(session) : spareCalls.pop();
+    }
+
+    /** The call has ended, as far as this worker is concerned. */
+    void recycle(Call call) {
+        call.release();
+        if (spareCalls.size() < MOST_SPARE_CALLS) {
+            spareCalls.push(call);
+        }
+    }
+
+    void attendTo(Session session) {
+        unattended.add(session);
+        attendBy(place.clock.nowNanos() + SOON_NANOS);
+    }
+
+    /** A batch has been committed, which may be what stalled sessions wait for. */
+    void onRoom() {
+        if (!unattended.isEmpty()) {
+            attendBy(0);
+        }
+    }
+
+    private void attendBy(long nanos) {
+        attendAtNanos = Math.min(attendAtNanos, Math.max(nanos, restUntilNanos));
+    }
+
+    private void attend(long nowNanos) {
+        List<Session> due = List.copyOf(unattended);
+        unattended.clear();
+        attendAtNanos = Long.MAX_VALUE;
+        restUntilNanos = nowNanos + due.size() * REST_PER_SESSION_NANOS;
+        for (Session session : due) {
+            long again = session.attend(nowNanos);
+            if (again != Long.MAX_VALUE) {
+                unattended.add(session);
+                attendBy(nowNanos + again);
+            }
+        }
+    }
+
+    void forget(Session session) {
+        if (sessions.remove(session)) {
+            place.sessions.decrementAndGet();
+        }
+        unattended.remove(session);
+        parked.reviewSoon();
+    }
+}

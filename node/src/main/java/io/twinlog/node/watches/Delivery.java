@@ -1,0 +1,151 @@
+package io.twinlog.node.watches;
+
+import io.twinlog.protocol.KeptResults;
+import io.twinlog.protocol.Redaction;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.ReplyCodec;
+import io.twinlog.protocol.wire.Wire;
+import io.twinlog.transactions.admission.ClientConnection;
+import io.twinlog.transactions.state.MemoryState;
+import io.twinlog.transactions.state.PastTables;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a batch of changes into replies. It is redacted and encoded once, and each connection gets one copy. */
+final class Delivery {
+    private static final int MOST_SHOWN_TABLES = 32;
+
+    private record Shown(Table latest, Table table) {}
+
+    /**
+     * What the watches that share a reply have in common.
+     *
+     * @param skipped how many of the changes came before their start
+     * @param only the watch, if the reply is not of the kind that several can share
+     */
+    private record Address(
+            ClientConnection connection,
+            int skipped,
+            @Nullable Watch only) {}
+
+    private final Map<Table, Shown> shownTables = new HashMap<>();
+    private final Supplier<MemoryState> memory;
+    private final Consumer<Watch> onCongested;
+
+    /** @param onCongested gets each watch that was not sent its changes, with its position just before them */
+    Delivery(Supplier<MemoryState> memory, Consumer<Watch> onCongested) {
+        this.memory = memory;
+        this.onCongested = onCongested;
+    }
+
+    /** The watches are of one table, and neither list is empty. */
+    void send(List<Watch> watches, List<Reply.Change> batch, Version through) {
+        Table watched = watches.getFirst().table;
+        long last = batch.getLast().position();
+        Table latest = Objects.requireNonNullElseGet(
+                schema().withId(watched.id()),
+                () -> Objects.requireNonNullElse(past().droppedAfter(last, watched.name()), watched));
+        Table shown = shown(Objects.requireNonNullElse(past().at(last, latest.id()), latest), latest);
+        List<Reply.Change> changes = redacted(batch, latest);
+        Map<Integer, byte[]> encodings = new HashMap<>();
+        address(watches, changes).forEach((to, sharers) -> {
+            List<Reply.Change> fresh = changes.subList(to.skipped, changes.size());
+            List<Long> sequences = new ArrayList<>();
+            for (Watch watch : sharers) {
+                if (to.connection.congested()) {
+                    watch.position = fresh.getFirst().position() - 1;
+                    onCongested.accept(watch);
+                } else {
+                    name(watch, shown);
+                    watch.noteSent(through.position());
+                    sequences.add(watch.sequence);
+                }
+            }
+            if (sequences.isEmpty()) {
+                return;
+            }
+            if (to.only != null) {
+                to.connection.send(new Reply.Changes(to.only.sequence, watched.id(), fresh, through));
+            } else {
+                byte[] encoded = encodings.computeIfAbsent(to.skipped, _ -> ReplyCodec.encodeChanges(fresh));
+                to.connection.send(new Reply.SharedChanges(sequences, watched.id(), encoded, through));
+            }
+        });
+    }
+
+    /** A batch for one watch is left for its worker to encode, which spares the loop. */
+    private static Map<Address, List<Watch>> address(List<Watch> watches, List<Reply.Change> changes) {
+        Map<Address, List<Watch>> addresses = new LinkedHashMap<>();
+        for (Watch watch : watches) {
+            int skipped = 0;
+            while (skipped < changes.size() && changes.get(skipped).position() <= watch.position) {
+                skipped++;
+            }
+            if (skipped < changes.size()) {
+                boolean shares = watches.size() > 1 && watch.connection.protocolVersion() >= Wire.RELEASE_0_6_VERSION;
+                Address address = new Address(watch.connection, skipped, shares ? null : watch);
+                addresses.computeIfAbsent(address, _ -> new ArrayList<>()).add(watch);
+            }
+        }
+        return addresses;
+    }
+
+    private static void name(Watch watch, Table shown) {
+        if (!shown.equals(watch.told)) {
+            watch.told = shown;
+            watch.connection.send(new Reply.WatchedTable(watch.sequence, shown));
+        }
+    }
+
+    private Schema schema() {
+        return memory.get().committed().schema();
+    }
+
+    private PastTables past() {
+        return memory.get().pastTables();
+    }
+
+    /** The table with the names of the changes' time, and without the columns that are blank in them. Its watches share it. */
+    private Table shown(Table then, Table latest) {
+        Shown known = shownTables.get(then);
+        if (known == null || !known.latest.equals(latest)) {
+            Schema alone = Schema.ofOnly(List.of(KeptResults.lessDropped(then, latest)));
+            known = new Shown(latest, alone.withoutRowData().tables().getFirst());
+            if (shownTables.size() == MOST_SHOWN_TABLES) {
+                shownTables.clear();
+            }
+            shownTables.put(then, known);
+        }
+        return known.table;
+    }
+
+    /** A watch has no use for kept results, so it gets none. */
+    private List<Reply.Change> redacted(List<Reply.Change> changes, Table table) {
+        Schema schema = schema();
+        if (!Redaction.isNeededFor(table)) {
+            return changes;
+        }
+        return changes.stream()
+                .map(change -> new Reply.Change(
+                        change.position(),
+                        change.key(),
+                        redacted(change.oldValue(), table, schema),
+                        redacted(change.newValue(), table, schema),
+                        change.cause()))
+                .toList();
+    }
+
+    private static byte @Nullable [] redacted(byte @Nullable [] value, Table table, Schema schema) {
+        return value == null ? null : Redaction.apply(table, value, schema, _ -> false);
+    }
+}

@@ -1,0 +1,23 @@
+package io.twinlog.ports;
+
+/** What the Java heap really holds, as against what has been counted. Safe on any thread. */
+public interface HeapGauge {
+    /** For a node whose behaviour must not depend on the heap of its process. */
+    HeapGauge NONE = new HeapGauge() {
+        @Override
+        public long allocatedBytes() {
+            return 0;
+        }
+
+        @Override
+        public boolean isNearlyFull() {
+            return false;
+        }
+    };
+
+    /** All that this thread has ever allocated, with its garbage. It is cheap to read. */
+    long allocatedBytes();
+
+    /** Whether a collection leaves no room for one more large run. Finding that out may take a collection. */
+    boolean isNearlyFull();
+}

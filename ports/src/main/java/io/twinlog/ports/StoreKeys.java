@@ -1,0 +1,20 @@
+package io.twinlog.ports;
+
+/** The first byte of a key in the table store says whose it is. */
+public final class StoreKeys {
+    /** The cluster layer's part of the disk log's state: the applied position, the configuration, the epoch. */
+    public static final byte CLUSTER = 0;
+    /** The transaction engine's part: the registration, the schema, the outbox, outcomes. */
+    public static final byte ENGINE = 1;
+    /** Rows and index entries: this byte, the table's id in four bytes, the key. */
+    public static final byte ROWS = 2;
+    /** The store's notes to itself, which differ from node to node and are no part of the replicated state. */
+    public static final byte STORE = (byte) 0xff;
+
+    private StoreKeys() {}
+
+    /** It is loaded with the engine's part, but lies outside it, since release 0.5 refuses an unknown key there. */
+    public static byte[] disputes() {
+        return new byte[] {CLUSTER, 'u'};
+    }
+}

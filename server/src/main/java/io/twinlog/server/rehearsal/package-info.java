@@ -1,5 +1,0 @@
-/** Runs toy clusters inside this process, so that a lock manager's code is loaded and compiled before this node needs it. */
-@NullMarked
-package io.twinlog.server.rehearsal;
-
-import org.jspecify.annotations.NullMarked;

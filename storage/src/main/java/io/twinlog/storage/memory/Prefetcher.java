@@ -1,0 +1,278 @@
+package io.twinlog.storage.memory;
+
+import io.twinlog.storage.offheap.Memory;
+import java.util.Arrays;
+
+/**
+ * Collects the keys of a batch, from any of a store's tables, and then searches for them all in step: every bucket, then
+ * every node of a level, then every row. So a batch waits for memory once for each level.
+ *
+ * <p>It takes no latches and stores nothing in the tables. Under a writer it may stray, which costs time alone: see
+ * {@link SizeClass}. Only a search of an ordered table that was checked at every step leaves a {@link LeafHints hint}.
+ */
+final class Prefetcher {
+    private static final int CAPACITY = 256;
+    /** Among more rows than this with tying tags, the search goes on by halves. */
+    private static final int MAX_ROWS_PER_KEY = 6;
+    /** More rounds than any tree is high. It ends a search that has strayed into a circle. */
+    private static final int MAX_ROUNDS = 16;
+
+    private static final long UNCHECKED = -1;
+
+    private final LeafHints hints;
+    private final CacheWarmer warmer = new CacheWarmer();
+    private final MemoryTable[] tables = new MemoryTable[CAPACITY];
+    private final RowKey[] keys = new RowKey[CAPACITY];
+    private final int[] hashes = new int[CAPACITY];
+    /** The block that each search has reached. */
+    private final long[] places = new long[CAPACITY];
+    /** The latch of the node that each search came through, 0 at a root, or {@link #UNCHECKED}. */
+    private final long[] latches = new long[CAPACITY];
+
+    private final long[] seen = new long[CAPACITY];
+    private final int[] lows = new int[CAPACITY];
+    private final int[] highs = new int[CAPACITY];
+
+    private final Searches inBuckets = new Searches();
+    private final Searches inTrees = new Searches();
+    private final Searches amongTies = new Searches();
+    /** These two are in the order of {@link #inTrees}. */
+    private final long[] cells = new long[CAPACITY];
+
+    private final long[] probes = new long[CAPACITY];
+    private int count;
+
+    /** The numbers of the searches that are at one stage. */
+    private static final class Searches {
+        final int[] numbers = new int[CAPACITY];
+        int count;
+
+        void add(int search) {
+            numbers[count++] = search;
+        }
+
+        /** Empties the list, so that it can be refilled from its start while it is read. Returns its old size. */
+        int restart() {
+            int old = count;
+            count = 0;
+            return old;
+        }
+    }
+
+    Prefetcher(LeafHints hints) {
+        this.hints = hints;
+    }
+
+    void add(MemoryTable table, int hash, RowKey key) {
+        if (count == CAPACITY) {
+            run();
+        }
+        tables[count] = table;
+        keys[count] = key;
+        hashes[count++] = hash;
+    }
+
+    void run() {
+        // A loop that does nothing else, so that its misses in the directories overlap.
+        for (int search = 0; search < count; search++) {
+            HashIndex index = tables[search].index;
+            places[search] = index == null ? 0 : index.entryOf(hashes[search]);
+        }
+        for (int search = 0; search < count; search++) {
+            begin(search);
+        }
+        warmer.loadStarts();
+        for (int round = 0; round < MAX_ROUNDS && inBuckets.count > 0; round++) {
+            searchLines();
+        }
+        for (int round = 0; round < MAX_ROUNDS && inTrees.count > 0; round++) {
+            searchNodes();
+        }
+        while (amongTies.count > 0) {
+            warmer.load();
+            halveTies();
+        }
+        warmer.load();
+        clear();
+    }
+
+    void clear() {
+        Arrays.fill(keys, 0, count, null);
+        amongTies.count = 0;
+        inBuckets.count = 0;
+        inTrees.count = 0;
+        count = 0;
+    }
+
+    private void begin(int search) {
+        MemoryTable table = tables[search];
+        HashIndex index = table.index;
+        if (table.retired) {
+            return;
+        }
+        if (index == null) {
+            places[search] = table.root;
+            latches[search] = 0;
+            inTrees.add(search);
+        } else {
+            places[search] = HashIndex.bucketIn(places[search], hashes[search]);
+            warmer.add(places[search]);
+            inBuckets.add(search);
+        }
+    }
+
+    private void searchLines() {
+        int[] numbers = inBuckets.numbers;
+        int present = 0;
+        for (int i = 0, size = inBuckets.restart(); i < size; i++) {
+            int search = numbers[i];
+            // A delete goes to the end of the bucket even if it finds its key in this line.
+            long overflow = Bucket.guessNext(places[search]);
+            if (overflow != 0) {
+                warmer.add(overflow);
+            }
+            places[search] = Bucket.guess(places[search], hashes[search]);
+            // Whether a key is present is as good as random, so a branch here would often be mispredicted.
+            numbers[present] = search;
+            present += Long.signum(places[search]);
+        }
+        for (int i = 0; i < present; i++) {
+            warmer.addBlock(places[numbers[i]]);
+        }
+        warmer.loadStarts();
+        for (int i = 0; i < present; i++) {
+            int sizeClass = Block.sizeClass(places[numbers[i]]);
+            if (SizeClass.isIndex(sizeClass)) {
+                followIndexBlock(numbers[i], sizeClass);
+            }
+        }
+    }
+
+    private void followIndexBlock(int search, int sizeClass) {
+        if (sizeClass == SizeClass.OVERFLOW_LINE) {
+            inBuckets.add(search);
+        } else if (sizeClass == SizeClass.LEAF || sizeClass == SizeClass.INNER_NODE) {
+            latches[search] = UNCHECKED;
+            inTrees.add(search);
+        } else if (SizeClass.isLeaf(sizeClass)) {
+            long leaf = places[search];
+            RowKey key = keys[search];
+            int tag = TaggedAddress.tag(TreeNode.probe(leaf, key.array(), key.offset(), key.length()));
+            queueRows(search, TreeNode.endOfTags(leaf, 0, TreeNode.count(leaf), tag - 1));
+        }
+    }
+
+    /** Takes every search through one node. Each step of the binary search is a loop of its own, so misses overlap. */
+    private void searchNodes() {
+        int[] numbers = inTrees.numbers;
+        int size = inTrees.restart();
+        for (int i = 0; i < size; i++) {
+            cells[i] = Memory.getLong(places[numbers[i]]);
+        }
+        for (int i = 0; i < size; i++) {
+            long node = places[numbers[i]];
+            if (TreeNode.prefixLength(node) != TreeNode.fencedLength(node)) {
+                warmer.add(Block.keyAddress(TreeNode.keyBlock(node, 0)) + TreeNode.fencedLength(node));
+            }
+        }
+        warmer.load();
+        int entered = 0;
+        for (int i = 0; i < size; i++) {
+            numbers[entered] = numbers[i];
+            entered += enter(numbers[i], entered) ? 1 : 0;
+        }
+        advanceAll(entered, TreeNode.FIRST_STEP);
+        for (int step = TreeNode.LATER_STEPS / 2; step > 0; step /= 2) {
+            advanceAll(entered, step);
+        }
+        for (int i = 0; i < entered; i++) {
+            leave(numbers[i], cells[i], probes[i]);
+        }
+        for (int i = 0; i < inTrees.count; i++) {
+            places[numbers[i]] = TaggedAddress.blockAt(places[numbers[i]]);
+        }
+    }
+
+    private boolean enter(int search, int position) {
+        long node = places[search];
+        long word = Latch.read(TreeNode.latch(node));
+        int sizeClass = Block.sizeClass(node);
+        if (sizeClass != SizeClass.INNER_NODE && sizeClass != SizeClass.LEAF) {
+            return false;
+        }
+        long above = latches[search];
+        boolean checked =
+                above != UNCHECKED && !Latch.isChanging(word) && (above == 0 || Latch.isUnchanged(above, seen[search]));
+        latches[search] = checked ? TreeNode.latch(node) : UNCHECKED;
+        seen[search] = word;
+        RowKey key = keys[search];
+        long probe = TreeNode.probe(node, key.array(), key.offset(), key.length());
+        probes[position] = sizeClass == SizeClass.LEAF ? probe & TreeNode.TAG_MASK : probe;
+        cells[position] = TreeNode.entryCell(node, 0);
+        return true;
+    }
+
+    private void advanceAll(int size, int step) {
+        for (int i = 0; i < size; i++) {
+            cells[i] = TreeNode.advance(cells[i], step, probes[i]);
+        }
+    }
+
+    /** From an inner node, leaves the cell of the child as the search's place. */
+    private void leave(int search, long cell, long probe) {
+        long node = places[search];
+        RowKey key = keys[search];
+        int lower = TreeNode.indexOfCell(node, cell);
+        if (TreeNode.isInner(node)) {
+            int child = TreeNode.settleChild(node, lower, probe, key.array(), key.offset(), key.length());
+            places[search] = TreeNode.childCell(node, child);
+            inTrees.add(search);
+            return;
+        }
+        if (latches[search] != UNCHECKED) {
+            long taggedLeaf = TaggedAddress.of(TaggedAddress.tag(probe), node);
+            hints.add(tables[search], key.array(), key.offset(), key.length(), taggedLeaf, lower, seen[search]);
+        }
+        // An insert or delete moves the later entries.
+        warmer.addRange(cell, Math.max(1, TreeNode.count(node) + 1 - lower) * Long.BYTES);
+        queueRows(search, lower);
+    }
+
+    /** Queues the rows of a leaf that, by their tags alone, may start with the key. */
+    private void queueRows(int search, int first) {
+        long leaf = places[search];
+        RowKey key = keys[search];
+        int highestTag = TreeNode.highestTag(leaf, key.array(), key.offset(), key.length());
+        lows[search] = first;
+        highs[search] = TreeNode.endOfTags(leaf, first, TreeNode.count(leaf), highestTag);
+        queueTies(search);
+    }
+
+    private void queueTies(int search) {
+        long leaf = places[search];
+        int low = lows[search];
+        int high = highs[search];
+        if (high - low > MAX_ROWS_PER_KEY) {
+            warmer.addBlock(TreeNode.row(leaf, (low + high) >>> 1));
+            amongTies.add(search);
+            return;
+        }
+        for (int i = low; i < high; i++) {
+            warmer.addBlock(TreeNode.row(leaf, i));
+        }
+    }
+
+    private void halveTies() {
+        for (int i = 0, size = amongTies.restart(); i < size; i++) {
+            int search = amongTies.numbers[i];
+            RowKey key = keys[search];
+            int middle = (lows[search] + highs[search]) >>> 1;
+            int order = KeyOrder.compare(key.array(), key.offset(), key.length(), TreeNode.row(places[search], middle));
+            if (order != 0) {
+                lows[search] = order > 0 ? middle + 1 : lows[search];
+                highs[search] = order > 0 ? highs[search] : middle;
+                queueTies(search);
+            }
+        }
+    }
+}

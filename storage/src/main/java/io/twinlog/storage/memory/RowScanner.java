@@ -1,0 +1,282 @@
+package io.twinlog.storage.memory;
+
+import static io.twinlog.storage.memory.TableAccess.BUSY;
+import static io.twinlog.storage.memory.TableAccess.ENDED;
+import static io.twinlog.storage.memory.TableAccess.STOPPED;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.storage.offheap.Memory;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands rows to a visitor, latching each bucket and leaf as it comes to it. Rows are loaded a window at a time, so that
+ * their cache misses overlap. The visitor may use the same cursor, so nothing is kept there while it runs.
+ */
+final class RowScanner {
+    private static final int FIRST_ROW_BYTES = 256;
+    private static final int KEPT_ROW_BYTES = 64 << 10;
+
+    private static final byte[] LOWEST = {};
+    /** Most scans stop after a few rows, so the window starts small. */
+    private static final int FIRST_WINDOW = 8;
+
+    private static final int WINDOW = 32;
+    private static final int ROWS_PER_BUCKET = 4;
+
+    /** The number of the table that is being scanned. */
+    int owner;
+
+    private final Cursor cursor;
+    private final CacheWarmer warmer = new CacheWarmer();
+    private ByteSink fence = new ByteSink();
+    private ByteSink nextFence = new ByteSink();
+    private long[] sorted = new long[2 * Bucket.CELLS];
+    private byte[] row = new byte[FIRST_ROW_BYTES];
+    private byte @Nullable [] padded;
+    private int window;
+    private int use;
+
+    RowScanner(Cursor cursor) {
+        this.cursor = cursor;
+    }
+
+    int scan(
+            MemoryTable table,
+            byte[] from,
+            byte @Nullable [] to,
+            byte @Nullable [] after,
+            boolean forWrite,
+            RowVisitor visitor) {
+        begin(table, forWrite);
+        if (table.index != null && from.length == 0 && to == null) {
+            return scanHashes(table, 0, HashIndex.HASH_LIMIT, after, forWrite, visitor);
+        }
+        int hash = table.hash(from, 0, from.length);
+        return after != null && Arrays.compareUnsigned(after, from) >= 0
+                ? scanRange(table, hash, after, true, to, visitor)
+                : scanRange(table, hash, from, false, to, visitor);
+    }
+
+    /** Visits the rows of one hash from a key on, and below {@code to}. */
+    private int scanRange(
+            MemoryTable table, int hash, byte[] from, boolean fromExcluded, byte @Nullable [] to, RowVisitor visitor) {
+        byte[] start = from;
+        int length = from.length;
+        boolean excluded = fromExcluded;
+        while (true) {
+            if (!cursor.open(table, hash, start, 0, length, use)) {
+                return BUSY;
+            }
+            long root = cursor.root;
+            long place = cursor.place;
+            if (place == 0) {
+                return ENDED;
+            }
+            if (Block.kind(place) == Block.ROW) {
+                boolean below = KeyOrder.compare(start, 0, length, place) >= (excluded ? 0 : 1);
+                boolean above = to != null && KeyOrder.compare(to, 0, to.length, place) <= 0;
+                return below || above || visit(place, visitor) ? ENDED : STOPPED;
+            }
+            int shared = to == null ? 0 : KeyOrder.commonLength(start, length, to);
+            if (to != null && !isBelow(start, length, to, shared)) {
+                return ENDED;
+            }
+            int found = cursor.searchLeaf(start, 0, length);
+            int count = TreeNode.count(place);
+            // A bound that lacks the leaf's fenced bytes lies beyond the leaf.
+            int end = to == null || shared < TreeNode.fencedLength(place)
+                    ? count
+                    : TreeNode.countBelow(TreeNode.search(place, to, 0, to.length));
+            if (!visitRows(place, excluded ? TreeNode.countUpTo(found) : TreeNode.countBelow(found), end, visitor)) {
+                return STOPPED;
+            }
+            if (root == 0 || end < count || !Cursor.copyHighFence(root, start, length, nextFence)) {
+                return ENDED;
+            }
+            ByteSink reached = nextFence;
+            nextFence = fence;
+            fence = reached;
+            start = reached.array();
+            length = reached.size();
+            excluded = false;
+            if (to != null && !isBelow(start, length, to, KeyOrder.commonLength(start, length, to))) {
+                return ENDED;
+            }
+        }
+    }
+
+    /** Visits the rows of one hash below {@code to}, down to {@code from}. */
+    int scanDescending(MemoryTable table, byte[] from, byte[] to, RowVisitor visitor) {
+        owner = table.owner;
+        int hash = table.hash(from, 0, from.length);
+        byte[] key = to;
+        for (boolean first = true; ; first = false) {
+            if (!cursor.open(table, hash, key, 0, key.length, Cursor.RANGE | Cursor.READ)) {
+                return BUSY;
+            }
+            long root = cursor.root;
+            long place = cursor.place;
+            if (place == 0) {
+                return ENDED;
+            } else if (Block.kind(place) == Block.ROW) {
+                boolean within = KeyOrder.compare(from, 0, from.length, place) <= 0
+                        && KeyOrder.compare(to, 0, to.length, place) > 0;
+                return !within || visit(place, visitor) ? ENDED : STOPPED;
+            }
+            int found = cursor.searchLeaf(key, 0, key.length);
+            for (int i = (first ? TreeNode.countBelow(found) : TreeNode.countUpTo(found)) - 1; i >= 0; i--) {
+                if (KeyOrder.compare(from, 0, from.length, TreeNode.row(place, i)) > 0) {
+                    return ENDED;
+                } else if (!visit(TreeNode.row(place, i), visitor)) {
+                    return STOPPED;
+                }
+            }
+            if (root == 0
+                    || !Cursor.copyLowFence(root, key, key.length, fence)
+                    || Arrays.compareUnsigned(fence.array(), 0, fence.size(), from, 0, from.length) <= 0) {
+                return ENDED;
+            }
+            key = highestKeyBelow(fence);
+        }
+    }
+
+    private byte[] highestKeyBelow(ByteSink bound) {
+        int last = bound.size() - 1;
+        if (bound.array()[last] == 0) {
+            return bound.copy(0, last);
+        }
+        padded = padded != null ? padded : new byte[Block.MAX_KEY_LENGTH];
+        System.arraycopy(bound.array(), 0, padded, 0, bound.size());
+        Arrays.fill(padded, bound.size(), padded.length, (byte) 0xFF);
+        padded[last]--;
+        return padded;
+    }
+
+    private static boolean isBelow(byte[] key, int length, byte[] bound, int shared) {
+        return shared < bound.length && (shared == length || Byte.compareUnsigned(key[shared], bound[shared]) < 0);
+    }
+
+    private void begin(MemoryTable table, boolean forWrite) {
+        owner = table.owner;
+        window = FIRST_WINDOW;
+        use = Cursor.RANGE | (forWrite ? Cursor.WRITE : Cursor.READ);
+    }
+
+    /** @param after null, or a key whose hash is in the range */
+    int scanHashes(
+            MemoryTable table,
+            int firstHash,
+            int endHash,
+            byte @Nullable [] after,
+            boolean forWrite,
+            RowVisitor visitor) {
+        begin(table, forWrite);
+        HashIndex index = table.hashIndex();
+        int next = firstHash;
+        if (after != null) {
+            int hash = table.hash(after, 0, after.length);
+            int outcome = scanRange(table, hash, after, true, null, visitor);
+            if (outcome != ENDED) {
+                return outcome;
+            }
+            next = hash + 1;
+        }
+        for (int warmEnd = 0; next < endHash; next = index.hashAfterBucketOf(next)) {
+            if (next >= warmEnd) {
+                warmEnd = warmBuckets(index, next);
+            }
+            long bucket = cursor.openBucket(index, next, (use & Cursor.WRITE) != 0);
+            int outcome = bucket == 0 ? BUSY : scanBucket(table, bucket, next, endHash, visitor);
+            if (outcome != ENDED) {
+                return outcome;
+            }
+        }
+        return ENDED;
+    }
+
+    private int scanBucket(MemoryTable table, long bucket, int lowestHash, int endHash, RowVisitor visitor) {
+        int count = sortEntries(bucket, lowestHash);
+        for (int i = 0; i < count && TaggedAddress.tag(sorted[i]) < endHash; i++) {
+            long block = TaggedAddress.block(sorted[i]);
+            int outcome = Block.kind(block) == Block.ROW
+                    ? (visit(block, visitor) ? ENDED : STOPPED)
+                    : scanRange(table, TaggedAddress.tag(sorted[i]), LOWEST, false, null, visitor);
+            if (outcome != ENDED) {
+                return outcome;
+            }
+        }
+        return ENDED;
+    }
+
+    /** The hashes of a bucket share their top bit, so its entries sort as signed numbers. */
+    private int sortEntries(long bucket, int lowestHash) {
+        int count = 0;
+        for (long line = bucket; line != 0; line = Bucket.next(line)) {
+            if (sorted.length < count + Bucket.CELLS) {
+                sorted = Arrays.copyOf(sorted, 2 * sorted.length);
+            }
+            for (int i = Bucket.countIn(line) - 1; i >= 0; i--) {
+                sorted[count] = Memory.getLong(Bucket.cell(line, i));
+                count += TaggedAddress.tag(sorted[count]) >= lowestHash ? 1 : 0;
+            }
+        }
+        Arrays.sort(sorted, 0, count);
+        return count;
+    }
+
+    /** Returns the first hash beyond the buckets whose rows it loaded. They are not latched yet, so it only guesses. */
+    private int warmBuckets(HashIndex index, int firstHash) {
+        int hash = firstHash;
+        for (int queued = 0; queued < window && hash < HashIndex.HASH_LIMIT; queued += ROWS_PER_BUCKET) {
+            long bucket = index.bucketOf(hash);
+            for (int i = 0; i < Bucket.CELLS && Memory.getLong(Bucket.cell(bucket, i)) != 0; i++) {
+                warmer.addBlock(TaggedAddress.blockAt(Bucket.cell(bucket, i)));
+            }
+            hash = index.hashAfterBucketOf(hash);
+        }
+        loadWindow();
+        return hash;
+    }
+
+    private boolean visitRows(long leaf, int first, int end, RowVisitor visitor) {
+        int warmEnd = end - first > 1 ? first : end;
+        for (int i = first; i < end; i++) {
+            if (i == warmEnd) {
+                warmEnd = Math.min(end, i + window);
+                for (int ahead = i; ahead < warmEnd; ahead++) {
+                    warmer.addBlock(TreeNode.row(leaf, ahead));
+                }
+                loadWindow();
+            }
+            if (!visit(TreeNode.row(leaf, i), visitor)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void loadWindow() {
+        warmer.load();
+        window = WINDOW;
+    }
+
+    private boolean visit(long block, RowVisitor visitor) {
+        boolean inline = InlineEntry.is(block);
+        int keyLength = KeyOrder.lengthOf(block);
+        int valueLength = inline ? InlineEntry.VALUE.length : Block.valueLength(block);
+        if (row.length < keyLength + valueLength) {
+            row = new byte[Math.max(2 * row.length, keyLength + valueLength)];
+        }
+        if (inline) {
+            InlineEntry.read(block, row);
+        } else {
+            Rows.readRow(block, row);
+        }
+        byte[] copy = row;
+        if (copy.length > KEPT_ROW_BYTES) {
+            row = new byte[FIRST_ROW_BYTES];
+        }
+        return visitor.visit(copy, keyLength, valueLength);
+    }
+}

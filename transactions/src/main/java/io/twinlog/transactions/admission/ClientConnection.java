@@ -1,0 +1,35 @@
+package io.twinlog.transactions.admission;
+
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.wire.Wire;
+
+/** A session as the loop sees it. Whatever is asked here is done by the session's worker, in order. */
+public interface ClientConnection {
+    /** Does nothing once the session is closed. */
+    void send(Reply reply);
+
+    /** Answers an attach. From that answer on, the worker runs the client's calls under the binding. */
+    void bind(Binding binding, Reply.Attached answer);
+
+    /** True while the client is not taking its replies, or the node has no room for more. */
+    boolean congested();
+
+    /** Whether it may be sent one answer that it asks for. Others' unread replies seldom stand in the way of that. */
+    default boolean hasRoomForAnswer() {
+        return !congested();
+    }
+
+    /** The version in the last welcome that it was sent. */
+    default int protocolVersion() {
+        return Wire.LOWEST_VERSION;
+    }
+
+    /** Who authenticated, or empty when no credentials are needed. Clients' records and leases belong to it. */
+    String principal();
+
+    /** Whether it may end leases that are not its own. */
+    boolean isAdmin();
+
+    /** Closes it after the replies so far. */
+    void close();
+}

@@ -1,0 +1,71 @@
+package io.twinlog.transactions.diskrows;
+
+import io.twinlog.protocol.StoredRow;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Changes laid over an ordered source of rows. */
+public final class RowChanges {
+    /** Gives rows in key order until the consumer refuses one; returns true if it reached its end. */
+    public interface Source {
+        boolean scan(Predicate<StoredRow> consumer);
+    }
+
+    /** @param value null for a delete */
+    public record Change(byte[] key, byte @Nullable [] value) {}
+
+    /** Gives changes in key order. */
+    public interface Cursor {
+        /** The first after this key, or with null the first of all. Null if there is none. */
+        @Nullable
+        Change after(byte @Nullable [] key);
+    }
+
+    private RowChanges() {}
+
+    /**
+     * Scans the source as it would be after the changes.
+     *
+     * @param changes those within the source's range
+     */
+    public static boolean scan(Source source, Cursor changes, Predicate<StoredRow> consumer) {
+        return scan(source, changes, false, consumer);
+    }
+
+    /** @param descending whether the source and the cursor both go from the highest key down */
+    public static boolean scan(Source source, Cursor changes, boolean descending, Predicate<StoredRow> consumer) {
+        int direction = descending ? -1 : 1;
+        var merge = new Predicate<StoredRow>() {
+            @Nullable
+            Change change = changes.after(null);
+
+            @Override
+            public boolean test(StoredRow row) {
+                boolean replaced = false;
+                while (change != null && direction * Arrays.compareUnsigned(change.key(), row.key()) <= 0) {
+                    replaced = Arrays.equals(change.key(), row.key());
+                    if (!emitChange()) {
+                        return false;
+                    }
+                }
+                return replaced || consumer.test(row);
+            }
+
+            boolean emitChange() {
+                Change emitted = Objects.requireNonNull(change);
+                if (emitted.value() != null && !consumer.test(new StoredRow(emitted.key(), emitted.value()))) {
+                    return false;
+                }
+                change = changes.after(emitted.key());
+                return true;
+            }
+        };
+        boolean going = source.scan(merge);
+        while (going && merge.change != null) {
+            going = merge.emitChange();
+        }
+        return going;
+    }
+}

@@ -1,0 +1,345 @@
+package io.twinlog.transactions.diskrows;
+
+import io.twinlog.ports.Clock;
+import io.twinlog.ports.Store;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.transactions.admission.FairQueue;
+import io.twinlog.transactions.state.DiskState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches from this node's table store, a bounded number of reads at a time, with many rows in each. When short reads
+ * have to wait for that, other nodes take some.
+ *
+ * <p>A scan's limit says little about its length, so every scan is first tried as a short one. It moves to the line of
+ * long reads only once it has proved to be long.
+ */
+public final class StoreReader implements DiskReader {
+    private static final int READS_IN_FLIGHT = 32;
+    /** Fetches of more rows than this have a line of their own, so that a single row never waits behind them. */
+    private static final int SHORT_FETCH_ROWS = 512;
+
+    /**
+     * A scan whose limit is above {@code SHORT_FETCH_ROWS} is first tried with this limit, since most scans find few
+     * rows.
+     */
+    private static final int TRIAL_ROWS = 32;
+
+    private static final int LONG_READS_IN_FLIGHT = 4;
+    private static final int KEYS_PER_READ = 16;
+    private static final int MAX_QUEUED = 1 << 18;
+    private static final int BYTES_PER_GET = 256 << 10;
+    /** A fetch stops about here. Its request runs again with what has come, and asks for the rest. */
+    private static final int BYTES_PER_FETCH = 8 << 20;
+    /** Past this in all unfinished fetches together, each stops as soon as it has something. */
+    private static final int UNFINISHED_BYTES = 16 << 20;
+
+    /** How long the line must have stood before others help, which costs a round trip. */
+    private static final long RELIEF_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    /** Other nodes' table stores. */
+    public interface Relief {
+        /** Null if none can take more now. */
+        @Nullable
+        Helper idlest();
+    }
+
+    public interface Helper {
+        /** How many rows or short scans it takes at once. */
+        int room();
+
+        /** Always calls back, soon but not at once, with whichever of them it got. */
+        void get(List<Wanted> rows, Consumer<Map<Wanted, Found>> done);
+    }
+
+    private static final class Fetch {
+        final List<Found> found = new ArrayList<>();
+        final Asker asker;
+        final Consumer<List<Found>> done;
+        int left;
+        long bytes;
+
+        Fetch(int left, Asker asker, Consumer<List<Found>> done) {
+            this.left = left;
+            this.asker = asker;
+            this.done = done;
+        }
+    }
+
+    private record Item(Fetch fetch, Wanted wanted) {
+        Wanted trial() {
+            return trialRows(wanted) == wanted.rows() ? wanted : new Wanted(wanted.from(), wanted.to(), TRIAL_ROWS);
+        }
+
+        boolean isAnsweredByTrial(Store.Page page) {
+            return !page.more() || trialRows(wanted) == wanted.rows();
+        }
+    }
+
+    private static final class Line {
+        private static final long WORK_PER_ITEM = 100;
+
+        /** The items whose turn has come. */
+        final Deque<Item> queue = new ArrayDeque<>();
+
+        private final FairQueue<Waiting> turns = new FairQueue<>();
+        private int itemsOutOfTurn;
+        final Set<Read> inFlight = new LinkedHashSet<>();
+        final int maxInFlight;
+
+        Line(int maxInFlight) {
+            this.maxInFlight = maxInFlight;
+        }
+
+        void add(List<Item> items) {
+            Waiting fetch = new Waiting(items);
+            fetch.share.belongTo(items.getFirst().fetch.asker.credential());
+            fetch.share.join();
+            itemsOutOfTurn += items.size();
+        }
+
+        int size() {
+            return queue.size() + itemsOutOfTurn;
+        }
+
+        /** Also gives the next fetches their turn. */
+        boolean hasNext() {
+            while (queue.size() < KEYS_PER_READ && !turns.isEmpty()) {
+                Waiting fetch = Objects.requireNonNull(turns.next());
+                fetch.share.charge(WORK_PER_ITEM * fetch.items.size());
+                fetch.share.close();
+                itemsOutOfTurn -= fetch.items.size();
+                queue.addAll(fetch.items);
+            }
+            return !queue.isEmpty();
+        }
+
+        private final class Waiting {
+            final FairQueue<Waiting>.Share share = turns.newShare(this);
+            final List<Item> items;
+
+            Waiting(List<Item> items) {
+                this.items = items;
+            }
+        }
+    }
+
+    private final Store store;
+    private final DiskState state;
+    private final Clock clock;
+    private final Relief relief;
+    private final Line shortFetches = new Line(READS_IN_FLIGHT);
+    private final Line longFetches = new Line(LONG_READS_IN_FLIGHT);
+    private final LineGauge gauge = new LineGauge();
+    private long loads;
+    private long standingSinceNanos = Long.MAX_VALUE;
+    private long unfinishedBytes;
+
+    public StoreReader(Store store, DiskState state, Clock clock, Relief relief) {
+        this.store = store;
+        this.state = state;
+        this.clock = clock;
+        this.relief = relief;
+    }
+
+    @Override
+    public void fetch(List<Wanted> wanted, Asker asker, Consumer<List<Found>> done) {
+        long rows = 0;
+        for (Wanted one : wanted) {
+            rows += trialRows(one);
+        }
+        Line line = rows <= SHORT_FETCH_ROWS ? shortFetches : longFetches;
+        if (line.size() < MAX_QUEUED && !wanted.isEmpty()) {
+            Fetch fetch = new Fetch(wanted.size(), asker, done);
+            if (asker.hasBegun()) {
+                wanted.reversed().forEach(one -> line.queue.addFirst(new Item(fetch, one)));
+            } else {
+                line.add(wanted.stream().map(one -> new Item(fetch, one)).toList());
+            }
+        }
+    }
+
+    private static int trialRows(Wanted wanted) {
+        return wanted.rows() <= SHORT_FETCH_ROWS ? wanted.rows() : TRIAL_ROWS;
+    }
+
+    /** Starts the reads that were asked for in this pass. */
+    public void poll() {
+        if (loads != state.loads()) {
+            loads = state.loads();
+            // A store that has failed never calls back, so the reads in flight are ended here.
+            List.copyOf(shortFetches.inFlight).forEach(read -> read.end(List.of()));
+            List.copyOf(longFetches.inFlight).forEach(read -> read.end(List.of()));
+        }
+        int queued = shortFetches.size();
+        startReads(shortFetches);
+        startReads(longFetches);
+        askHelpers();
+        gauge.countStarted(queued - shortFetches.size());
+    }
+
+    private void askHelpers() {
+        Deque<Item> queue = shortFetches.queue;
+        if (shortFetches.hasNext()) {
+            standingSinceNanos = Math.min(standingSinceNanos, clock.nowNanos());
+            boolean helped = clock.nowNanos() - standingSinceNanos >= RELIEF_NANOS;
+            while (helped && shortFetches.hasNext() && needsMore(queue.getFirst().fetch)) {
+                helped = askHelper(queue);
+            }
+        }
+        standingSinceNanos = shortFetches.hasNext() ? standingSinceNanos : Long.MAX_VALUE;
+    }
+
+    private boolean askHelper(Deque<Item> queue) {
+        Helper helper = relief.idlest();
+        if (helper == null) {
+            return false;
+        }
+        List<Item> items = new ArrayList<>();
+        while (items.size() < helper.room() && shortFetches.hasNext()) {
+            items.add(queue.removeFirst());
+        }
+        helper.get(items.stream().map(Item::trial).toList(), answers -> {
+            for (Item item : items) {
+                Found found = answers.get(item.trial());
+                if (found == null) {
+                    queue.addFirst(item);
+                    gauge.countStarted(-1);
+                } else if (item.isAnsweredByTrial(found.page())) {
+                    finish(item.fetch, new Found(item.wanted, found.page(), found.oldest(), found.newest()));
+                } else {
+                    moveToLongLine(item);
+                }
+            }
+        });
+        return true;
+    }
+
+    private void moveToLongLine(Item item) {
+        if (item.fetch.asker.hasBegun()) {
+            longFetches.queue.addFirst(item);
+        } else {
+            longFetches.add(List.of(item));
+        }
+    }
+
+    private static boolean startsWithRow(Deque<Item> queue) {
+        return !queue.isEmpty() && queue.getFirst().wanted.to() == null;
+    }
+
+    private static List<Item> takeRows(Deque<Item> queue, int most) {
+        List<Item> items = new ArrayList<>();
+        while (items.size() < most && startsWithRow(queue)) {
+            items.add(queue.removeFirst());
+        }
+        return items;
+    }
+
+    @Override
+    public long waitNanos() {
+        return gauge.waitNanos(shortFetches.size(), clock.nowNanos());
+    }
+
+    private void startReads(Line line) {
+        while (line.hasNext()) {
+            Wanted first = line.queue.getFirst().wanted;
+            byte[] to = first.to();
+            if (!needsMore(line.queue.getFirst().fetch)) {
+                finish(line.queue.removeFirst().fetch, null);
+            } else if (!state.isLoaded() || line.inFlight.size() >= line.maxInFlight) {
+                return;
+            } else if (to == null) {
+                getRows(line);
+            } else if (line.equals(shortFetches)) {
+                tryShortScan(line.queue.removeFirst(), to);
+            } else {
+                Read read = new Read(line, List.of(line.queue.removeFirst()));
+                store.scan(first.from(), to, first.rows(), Limits.SCAN_BYTES, page -> read.end(List.of(page)));
+            }
+        }
+    }
+
+    private void tryShortScan(Item item, byte[] to) {
+        Read read = new Read(shortFetches, List.of(item));
+        store.scanBriefly(item.wanted.from(), to, trialRows(item.wanted), Limits.SCAN_BYTES, page -> {
+            if (page.filter(item::isAnsweredByTrial).isPresent()) {
+                read.end(List.of(page.get()));
+            } else if (shortFetches.inFlight.remove(read)) {
+                moveToLongLine(item);
+            }
+        });
+    }
+
+    private void getRows(Line line) {
+        List<Item> items = takeRows(line.queue, KEYS_PER_READ);
+        List<byte[]> keys = new ArrayList<>(items.size());
+        items.forEach(item -> keys.add(item.wanted.from()));
+        Read read = new Read(line, items);
+        store.getLeading(keys, BYTES_PER_GET, values -> {
+            List<Store.Page> pages = new ArrayList<>(keys.size());
+            for (int i = 0; i < values.size(); i++) {
+                byte[] value = values.get(i).orElse(null);
+                pages.add(
+                        new Store.Page(value == null ? List.of() : List.of(new StoredRow(keys.get(i), value)), false));
+            }
+            read.end(pages);
+        });
+    }
+
+    private boolean needsMore(Fetch fetch) {
+        return fetch.bytes <= (unfinishedBytes > UNFINISHED_BYTES ? 0 : BYTES_PER_FETCH) && !fetch.asker.isAbandoned();
+    }
+
+    /** Ends one item of the fetch. */
+    private void finish(Fetch fetch, @Nullable Found found) {
+        if (found != null) {
+            long bytes = found.bytes();
+            fetch.found.add(found);
+            fetch.bytes += bytes;
+            unfinishedBytes += bytes;
+        }
+        if (--fetch.left == 0) {
+            unfinishedBytes -= fetch.bytes;
+            fetch.done.accept(fetch.found);
+        }
+    }
+
+    private final class Read {
+        private final Line line;
+        private final List<Item> items;
+        private final long oldest = state.writtenThrough();
+        private final long startedUnder = loads;
+
+        Read(Line line, List<Item> items) {
+            this.line = line;
+            this.items = items;
+            line.inFlight.add(this);
+        }
+
+        /** Items past the last page go back to the head of the line, and all do if the store's content was replaced. */
+        void end(List<Store.Page> pages) {
+            if (!line.inFlight.remove(this)) {
+                return;
+            }
+            int answered = startedUnder == state.loads() ? pages.size() : 0;
+            for (int i = items.size() - 1; i >= answered; i--) {
+                line.queue.addFirst(items.get(i));
+            }
+            for (int i = 0; i < answered; i++) {
+                Item item = items.get(i);
+                finish(item.fetch, new Found(item.wanted, pages.get(i), oldest, state.settledThrough()));
+            }
+        }
+    }
+}

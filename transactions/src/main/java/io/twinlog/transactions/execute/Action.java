@@ -1,0 +1,31 @@
+package io.twinlog.transactions.execute;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Limits;
+
+/** A compiled {@link Step}. */
+interface Action {
+    void run(Frame frame, Workspace workspace, ByteSink result);
+
+    record Branch(Check check, Action[] then, Action[] otherwise) implements Action {
+        @Override
+        public void run(Frame frame, Workspace workspace, ByteSink result) {
+            runAll(Check.holds(check, frame) ? then : otherwise, frame, workspace, result);
+        }
+    }
+
+    static void runAll(Action[] actions, Frame frame, Workspace workspace, ByteSink result) {
+        for (Action action : actions) {
+            // Most steps are of these two kinds. Naming their classes lets the JIT compiler inline the call.
+            if (action instanceof RowAction row) {
+                row.run(frame, workspace, result);
+            } else if (action instanceof Branch branch) {
+                branch.run(frame, workspace, result);
+            } else {
+                action.run(frame, workspace, result);
+            }
+            workspace.checkSize(result.size(), Limits.RESULT_BYTES, "bytes of results");
+            workspace.checkHeap();
+        }
+    }
+}

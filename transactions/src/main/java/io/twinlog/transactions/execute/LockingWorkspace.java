@@ -1,0 +1,351 @@
+package io.twinlog.transactions.execute;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.storage.memory.RowKey;
+import io.twinlog.storage.memory.TableAccess;
+import io.twinlog.transactions.admission.HeapMeter;
+import io.twinlog.transactions.diskrows.DiskRows;
+import io.twinlog.transactions.diskrows.RowChanges;
+import io.twinlog.transactions.locks.LockOwner;
+import io.twinlog.transactions.locks.LockTable;
+import io.twinlog.transactions.locks.Span;
+import io.twinlog.transactions.state.MemoryState;
+import io.twinlog.transactions.state.SchemaChange;
+import io.twinlog.transactions.state.TableRef;
+import io.twinlog.transactions.state.Writes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Strict two-phase locking, for interactive, disk and mixed transactions. Writes stay private until the commit.
+ * A run only notes the locks that it needs. Its latches, and the gate, keep what it read still until it {@link #takeLocks takes} them.
+ */
+public final class LockingWorkspace extends WritingWorkspace {
+    /** @param original the row before the transaction; an empty stand-in if it was overwritten unread */
+    private record Pending(byte @Nullable [] value, byte @Nullable [] original) {}
+
+    private record Overwritten(
+            NavigableMap<byte[], Pending> rows,
+            byte[] key,
+            @Nullable Pending earlier) {}
+
+    // What a needed lock, and a private write, take of the heap beside their keys and values.
+    private static final int NEED_BYTES = 64;
+    private static final int WRITE_BYTES = 160;
+
+    /** A run may need one lock many times. The repeats are looked for only once its needs take this much. */
+    private static final int UNSIFTED_BYTES = 512 << 10;
+
+    private final ArrayList<LockTable.Need> needs = new ArrayList<>();
+    private long neededBytes;
+    private long siftAtBytes;
+    private final Map<TableRef, NavigableMap<byte[], Pending>> pending = new LinkedHashMap<>();
+    private final ArrayList<Overwritten> undoOfRun = new ArrayList<>();
+    private @Nullable SchemaChange schemaChange;
+    /** The lease that this run last found open, and has locked, and whose it is. */
+    private long openLease;
+
+    private String ownerOfOpenLease = "";
+
+    // The totals before the last run.
+    private boolean earlierRanWriteStep;
+    private int earlierWriteCount;
+    private long earlierWriteBytes;
+    private long earlierGrowthBytes;
+    private Map<Integer, Long> earlierGrowthByTable = Map.of();
+
+    public LockingWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows, HeapMeter heap) {
+        super(state, access, diskRows, heap);
+    }
+
+    /** Whether the call will probably write a disk table, and so should run here from the start. */
+    public static boolean isLikelyFor(Frame call) {
+        Plan plan = call.plan();
+        return plan != null && plan.wroteDisk().get();
+    }
+
+    public static void noteDiskWrite(Frame call, boolean wrote) {
+        Plan plan = call.plan();
+        if (plan != null && plan.wroteDisk().get() != wrote) {
+            plan.wroteDisk().set(wrote);
+        }
+    }
+
+    /** About what its private rows and the locks that the last run needs take of the heap, with the copies that a commit makes. */
+    public long commitBytes() {
+        return 2 * writeBytes
+                + needs.stream().mapToLong(need -> need.span().lockBytes()).sum();
+    }
+
+    /** Takes the locks that the last run needs. See {@link LockTable#acquire}. */
+    public @Nullable LockOwner takeLocks(LockTable locks, LockOwner owner, long nowNanos, long deadlineNanos) {
+        try {
+            return locks.acquire(owner, needs, nowNanos, deadlineNanos);
+        } finally {
+            locksSearched = owner.searched();
+            forgetNeeds();
+        }
+    }
+
+    @Override
+    void begin() {
+        super.begin();
+        needs.clear();
+        neededBytes = 0;
+        siftAtBytes = UNSIFTED_BYTES;
+        undoOfRun.clear();
+        openLease = 0;
+        noteTotals();
+    }
+
+    private void noteTotals() {
+        earlierRanWriteStep = ranWriteStep;
+        earlierWriteCount = writeCount;
+        earlierWriteBytes = writeBytes;
+        earlierGrowthBytes = growthBytes;
+        earlierGrowthByTable = Map.copyOf(growthByTable);
+    }
+
+    /** The writes of an interactive transaction's earlier parts stay. */
+    @Override
+    public void discard() {
+        while (!undoOfRun.isEmpty()) {
+            Overwritten last = undoOfRun.removeLast();
+            last.rows.compute(last.key, (_, _) -> last.earlier);
+        }
+        ranWriteStep = earlierRanWriteStep;
+        writeCount = earlierWriteCount;
+        writeBytes = earlierWriteBytes;
+        growthBytes = earlierGrowthBytes;
+        growthByTable.clear();
+        growthByTable.putAll(earlierGrowthByTable);
+        schemaChange = null;
+        forgetNeeds();
+        undoOfRun.trimToSize();
+    }
+
+    private void forgetNeeds() {
+        needs.clear();
+        needs.trimToSize();
+    }
+
+    /** The last run's writes can no longer be discarded. */
+    public void keepWrites() {
+        undoOfRun.clear();
+        undoOfRun.trimToSize();
+        noteTotals();
+    }
+
+    /** About what its private rows take of the heap between runs. */
+    public long heapBytes() {
+        return writeBytes + (long) WRITE_BYTES * writeCount;
+    }
+
+    private void lock(TableRef table, Span span, boolean exclusive) {
+        LockTable.Need need = new LockTable.Need(table.id(), span, exclusive);
+        needs.add(need);
+        neededBytes += bytesOf(need);
+        if (neededBytes > siftAtBytes) {
+            Set<LockTable.Need> seen = new TreeSet<>(LockTable.Need.ORDER);
+            needs.removeIf(one -> !seen.add(one));
+            neededBytes = needs.stream().mapToLong(LockingWorkspace::bytesOf).sum();
+            siftAtBytes = neededBytes + Math.max(UNSIFTED_BYTES, neededBytes / 2);
+            checkSize(neededBytes, Limits.LOCK_BYTES_PER_TRANSACTION, "bytes of locks in a transaction");
+        }
+    }
+
+    private static long bytesOf(LockTable.Need need) {
+        return NEED_BYTES + need.span().keyBytes();
+    }
+
+    @Override
+    void lockTable(TableRef table, boolean exclusive) {
+        lock(table, Span.TABLE, exclusive);
+    }
+
+    @Override
+    int get(TableRef table, RowKey key, boolean forWrite, ByteSink out) {
+        byte[] exactKey = key.toByteArray();
+        lock(table, Span.prefix(exactKey), forWrite);
+        NavigableMap<byte[], Pending> written = pending.get(table);
+        Pending own = written == null ? null : written.get(exactKey);
+        if (own == null) {
+            return super.get(table, key, forWrite, out);
+        }
+        if (own.value != null) {
+            out.writeRaw(own.value);
+        }
+        countRead(lengthOf(own.value));
+        return lengthOf(own.value);
+    }
+
+    /** The lock covers only what was seen. */
+    @Override
+    void scan(TableRef table, KeyRange range, int rows, boolean forWrite, Predicate<StoredRow> consumer) {
+        if (range.isEmpty()) {
+            return;
+        }
+        List<StoredRow> refused = new ArrayList<>(1);
+        Predicate<StoredRow> notingEnd = row -> consumer.test(row) || !refused.add(row);
+        byte[] to = range.to();
+        NavigableMap<byte[], Pending> own = pendingIn(table);
+        own = to == null ? own.tailMap(range.from(), true) : own.subMap(range.from(), true, to, false);
+        boolean complete = range.inHashOrder()
+                ? scanInHashOrder(table, own, source(table, range, rows, forWrite), notingEnd)
+                : RowChanges.scan(
+                        source(table, range, rows, forWrite),
+                        changesIn(range.descending() ? own.descendingMap() : own),
+                        range.descending(),
+                        notingEnd);
+        if (complete || range.inHashOrder()) {
+            lock(table, Span.range(range.from(), to), forWrite);
+        } else if (!refused.isEmpty()) {
+            byte[] end = refused.getFirst().key();
+            lock(
+                    table,
+                    range.descending() ? Span.range(end, to) : Span.range(range.from(), Keys.successor(end)),
+                    forWrite);
+        }
+    }
+
+    private RowChanges.Cursor changesIn(NavigableMap<byte[], Pending> own) {
+        return after -> {
+            Map.Entry<byte[], Pending> next = after == null ? own.firstEntry() : own.higherEntry(after);
+            return next == null ? null : new RowChanges.Change(next.getKey(), read(next.getValue()));
+        };
+    }
+
+    private byte @Nullable [] read(Pending own) {
+        countRead(lengthOf(own.value));
+        return own.value;
+    }
+
+    /** Only the table knows where a key falls in hash order, so the private rows are put in for the length of the scan. */
+    private boolean scanInHashOrder(
+            TableRef table, Map<byte[], Pending> own, RowChanges.Source source, Predicate<StoredRow> consumer) {
+        own.values().forEach(this::read);
+        ByteSink undo = new ByteSink();
+        ByteSink images = new ByteSink();
+        try {
+            own.forEach((key, write) -> {
+                byte[] value = write.value == null ? key : write.value;
+                unlatched(tables.write(access, table.id(), new RowKey(key), value, 0, lengthOf(write.value), undo));
+                Writes.append(images, table, key, null, null);
+            });
+            return source.scan(consumer);
+        } finally {
+            tables.undo(
+                    access,
+                    List.of(new Writes(new ByteSource(images.toByteArray()))),
+                    new ByteSource(undo.toByteArray()));
+        }
+    }
+
+    @Override
+    int write(TableRef table, RowKey key, @Nullable ByteSink value, ByteSink old) {
+        int oldAt = old.size();
+        int oldLength = get(table, key, true, old);
+        keep(
+                table,
+                key.toByteArray(),
+                value == null ? null : value.toByteArray(),
+                oldLength == Writes.NONE ? null : old.copy(oldAt, oldLength));
+        return oldLength;
+    }
+
+    @Override
+    void overwrite(TableRef table, byte[] key, byte @Nullable [] value, byte[] old) {
+        if (table.onDisk()) {
+            lock(table, Span.prefix(key), true);
+            keep(table, key, value, old);
+        } else if (table.equals(TableRef.NOTES)) {
+            // An expiry's note exists, keeps its size and is never read. A lock would make all disk tables take turns.
+            keep(table, key, value, value);
+        } else {
+            super.overwrite(table, key, value, old);
+        }
+    }
+
+    /** For a disk row that another lock of this transaction protects, and that no watcher sees. */
+    void putUnlocked(TableRef table, byte[] key, byte[] value) {
+        keep(table, key, value, value);
+    }
+
+    private void keep(TableRef table, byte[] key, byte @Nullable [] value, byte @Nullable [] old) {
+        NavigableMap<byte[], Pending> own = pendingIn(table);
+        Pending earlier = own.get(key);
+        byte[] original = earlier == null ? old : earlier.original;
+        if (value == null && original == null) {
+            own.remove(key);
+        } else {
+            own.put(key, new Pending(value, original));
+        }
+        undoOfRun.add(new Overwritten(own, key, earlier));
+        countWrite(table, key.length, lengthOf(value), lengthOf(old));
+    }
+
+    private NavigableMap<byte[], Pending> pendingIn(TableRef table) {
+        return pending.computeIfAbsent(table, _ -> new TreeMap<>(Arrays::compareUnsigned));
+    }
+
+    @Override
+    String ownerOfOpenLease(long epoch, long number) {
+        if (openLease == 0 || number != openLease || epoch != state.epoch()) {
+            ownerOfOpenLease = super.ownerOfOpenLease(epoch, number);
+            openLease = number;
+        }
+        return ownerOfOpenLease;
+    }
+
+    @Override
+    LockingWorkspace withLocks() {
+        return this;
+    }
+
+    void changeSchema(SchemaChange change) {
+        schemaChange = change;
+    }
+
+    public @Nullable SchemaChange schemaChange() {
+        return schemaChange;
+    }
+
+    public boolean commitsOnDisk() {
+        for (Map.Entry<TableRef, NavigableMap<byte[], Pending>> own : pending.entrySet()) {
+            if (own.getKey().onDisk() && !own.getValue().isEmpty()) {
+                return true;
+            }
+        }
+        return schemaChange != null;
+    }
+
+    /** Makes the private writes in another workspace, for a transaction that does not commit on disk. */
+    public void copyWritesTo(Workspace direct) {
+        if (hasWritten()) {
+            direct.noteWriteStep();
+        }
+        pending.forEach((table, own) -> own.forEach((key, write) -> direct.overwrite(table, key, write.value)));
+    }
+
+    /** Gives up the private rows, as {@link Writes}. */
+    public byte[] takeWrites() {
+        ByteSink out = new ByteSink(Math.toIntExact(Math.max(writeBytes, 0) + 16L * writeCount + 16));
+        pending.forEach((table, own) ->
+                own.forEach((key, write) -> Writes.append(out, table, key, write.value, write.original)));
+        pending.clear();
+        undoOfRun.clear();
+        return out.toByteArray();
+    }
+}

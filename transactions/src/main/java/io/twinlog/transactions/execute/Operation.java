@@ -1,0 +1,11 @@
+package io.twinlog.transactions.execute;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Failure;
+
+/** The body of a request. It may be run several times, and all but the last run are thrown away. */
+public interface Operation {
+
+    /** Throws a {@link Failure} to end the transaction with nothing applied. */
+    void run(Workspace workspace, ByteSink result);
+}

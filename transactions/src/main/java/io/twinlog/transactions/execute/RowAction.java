@@ -1,0 +1,110 @@
+package io.twinlog.transactions.execute;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Results;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.program.Step;
+import io.twinlog.storage.memory.RowKey;
+import io.twinlog.transactions.state.AddedColumns;
+import io.twinlog.transactions.state.TableRef;
+import io.twinlog.transactions.state.Writes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A step on one row.
+ *
+ * @param added null unless the table has gained columns
+ * @param newRow null if the step sets no columns
+ * @param expect null if the step has no expectation
+ */
+record RowAction(
+        int step,
+        Step.RowOperation operation,
+        Table table,
+        TableRef rows,
+        Indexes indexes,
+        @Nullable AddedColumns added,
+        boolean redacts,
+        Key key,
+        @Nullable NewRow newRow,
+        ColumnValue @Nullable [] expect,
+        boolean quiet)
+        implements Action {
+    /** Whether the operation writes without regard to the row that is there. */
+    static boolean replaces(Step.RowOperation operation) {
+        return operation == Step.RowOperation.PUT
+                || operation == Step.RowOperation.INSERT
+                || operation == Step.RowOperation.DELETE;
+    }
+
+    @Override
+    public void run(Frame frame, Workspace workspace, ByteSink result) {
+        RowKey rowKey = key.build(frame);
+        if (operation.writes()) {
+            workspace.noteWriteStep();
+        }
+        boolean written = replaces(operation);
+        ByteSink value = written && newRow != null ? newRow.build(frame, workspace) : null;
+        int oldAt = frame.memory.size();
+        int oldLength = written
+                ? workspace.write(rows, rowKey, value, frame.memory)
+                : workspace.get(rows, rowKey, operation != Step.RowOperation.GET, frame.memory);
+        boolean existed = oldLength != Writes.NONE;
+        if (existed) {
+            oldLength = added == null ? oldLength : added.complete(frame.memory, oldAt);
+            if (redacts) {
+                byte[] shown = frame.redact(table, frame.memory.copy(oldAt, oldLength), workspace);
+                frame.memory.truncate(oldAt);
+                frame.memory.writeRaw(shown);
+                oldLength = shown.length;
+            }
+            frame.found(step, rowKey, oldAt);
+        }
+        // A run with a miss is thrown away, and is better used to find the next ones.
+        if ((expect != null || operation == Step.RowOperation.INSERT)
+                && workspace.missed().isEmpty()) {
+            checkConditions(frame, rowKey, existed);
+        }
+        if (!written && newRow != null && (existed || operation == Step.RowOperation.UPSERT)) {
+            written = true;
+            value = newRow.build(frame, workspace);
+            workspace.write(rows, rowKey, value, frame.memory);
+        }
+        if (written && !indexes.isEmpty()) {
+            indexes.update(workspace, rowKey, frame.memory.array(), oldAt, oldLength, value);
+        }
+        if (!quiet && existed) {
+            Results.beginRow(result, step, table.id())
+                    .writeBytes(rowKey.array(), rowKey.offset(), rowKey.length())
+                    .writeBytes(frame.memory.array(), oldAt, oldLength);
+        } else if (!quiet) {
+            Results.writeNoRow(result, step, table.id());
+        }
+    }
+
+    private void checkConditions(Frame frame, RowKey rowKey, boolean existed) {
+        if (existed && operation == Step.RowOperation.INSERT) {
+            throw failure(ErrorCode.ROW_EXISTS, rowKey, "exists");
+        }
+        if (expect == null) {
+            return;
+        }
+        if (!existed) {
+            throw failure(ErrorCode.CONDITION_FAILED, rowKey, "does not exist");
+        }
+        for (ColumnValue expected : expect) {
+            if (Check.order(frame, frame.column(step, expected.slot, key.length()), expected.evaluateExactly(frame))
+                    != 0) {
+                throw failure(ErrorCode.CONDITION_FAILED, rowKey, "has another value in column " + expected.name());
+            }
+        }
+    }
+
+    private Failure failure(ErrorCode code, RowKey rowKey, String problem) {
+        String row = ValueText.of(Keys.decode(rowKey.toByteArray()));
+        return code.failure("step " + step + ": row " + row + " of table " + table.name() + " " + problem);
+    }
+}

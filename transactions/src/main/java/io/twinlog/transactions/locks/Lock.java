@@ -1,0 +1,49 @@
+package io.twinlog.transactions.locks;
+
+import org.jspecify.annotations.Nullable;
+
+/** A lock that is held, or, if not granted, the place in line of an owner that waits for it. */
+public final class Lock {
+    private final LockOwner owner;
+    private final int tableId;
+    private final Span span;
+    private final boolean exclusive;
+    private final boolean granted;
+    final LockTree node;
+
+    // Its neighbours among the node's locks of the same mode.
+    @Nullable
+    Lock previous;
+
+    @Nullable
+    Lock next;
+
+    Lock(LockOwner owner, int tableId, Span span, boolean exclusive, boolean granted, LockTree node) {
+        this.owner = owner;
+        this.tableId = tableId;
+        this.span = span;
+        this.exclusive = exclusive;
+        this.granted = granted;
+        this.node = node;
+    }
+
+    public LockOwner owner() {
+        return owner;
+    }
+
+    public int tableId() {
+        return tableId;
+    }
+
+    public Span span() {
+        return span;
+    }
+
+    public boolean exclusive() {
+        return exclusive;
+    }
+
+    public boolean granted() {
+        return granted;
+    }
+}

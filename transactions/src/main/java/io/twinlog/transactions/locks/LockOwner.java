@@ -1,0 +1,116 @@
+package io.twinlog.transactions.locks;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt's locks, and those who wait for them. Once they are released, it never gets another. */
+public final class LockOwner {
+    private static final long SHORTEST_PAUSE_NANOS = 200_000;
+    private static final long PAUSE_PER_BYSTANDER_NANOS = 2_000;
+    private static final long LONGEST_PAUSE_NANOS = 4_000_000;
+
+    /** One worker's calls that wait for these locks to go. Any thread may call it, and it must not block. */
+    public abstract static class Waiters {
+        private volatile int count;
+        private volatile int bystanders;
+
+        /** @param bystanders how many of them take no locks */
+        protected final void setCount(int count, int bystanders) {
+            this.count = count;
+            this.bystanders = bystanders;
+        }
+
+        /** @param pauseNanos how long those that take locks should leave the rows free for the bystanders */
+        protected abstract void onReleased(long pauseNanos);
+    }
+
+    private final LockTable table;
+    private final long age;
+    private final long serial;
+    private final Runnable onWound;
+
+    // The lock table guards these.
+    final List<Lock> held = new ArrayList<>();
+    int ranges;
+    long bytes;
+    long searched;
+    boolean committing;
+
+    @Nullable
+    Lock wanted;
+
+    /** When it joined the line for a lock, and behind how many. */
+    long joinedNanos;
+
+    int aheadAtJoin;
+
+    /** How long it waited for each of those. */
+    long nanosPerWaiter;
+
+    private final List<Waiters> waiters = new ArrayList<>();
+    private volatile boolean released;
+
+    LockOwner(LockTable table, long age, long serial, Runnable onWound) {
+        this.table = table;
+        this.age = age;
+        this.serial = serial;
+        this.onWound = onWound;
+    }
+
+    public long serial() {
+        return serial;
+    }
+
+    /** What its locks took of the heap when it last got any. */
+    public long heapBytes() {
+        return bytes;
+    }
+
+    /** How many locks its last request had to look at. */
+    public long searched() {
+        return searched;
+    }
+
+    public boolean isCommitting() {
+        return committing;
+    }
+
+    public boolean isReleased() {
+        return released;
+    }
+
+    /** Adds calls that wait for these locks. They are told at once if the locks have gone already. */
+    public synchronized void add(Waiters calls) {
+        if (released) {
+            calls.onReleased(0);
+        } else {
+            waiters.add(calls);
+            table.countWaiters(1);
+        }
+    }
+
+    public synchronized int waiterCount() {
+        return waiters.stream().mapToInt(calls -> calls.count).sum();
+    }
+
+    synchronized void onReleased() {
+        released = true;
+        if (!waiters.isEmpty()) {
+            int bystanders =
+                    waiters.stream().mapToInt(calls -> calls.bystanders).sum();
+            long pause = Math.min(LONGEST_PAUSE_NANOS, SHORTEST_PAUSE_NANOS + bystanders * PAUSE_PER_BYSTANDER_NANOS);
+            waiters.forEach(calls -> calls.onReleased(bystanders == 0 ? 0 : pause));
+            table.countWaiters(-waiters.size());
+            waiters.clear();
+        }
+    }
+
+    boolean isOlderThan(LockOwner other) {
+        return age != other.age ? age < other.age : serial < other.serial;
+    }
+
+    void wounded() {
+        onWound.run();
+    }
+}

@@ -1,0 +1,338 @@
+package io.twinlog.transactions.locks;
+
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Limits;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every lock of one registration. An owner that meets a conflict wounds the younger holders, unless they are
+ * committing, and waits for the others; so waits run only from young to old or to a commit, and never in a circle.
+ * A waiter keeps a place in line that younger owners respect, or a stream of readers could starve it.
+ *
+ * <p>Any thread may use it. A run asks for all its locks at its end, while it still holds the latches of what it read.
+ */
+public final class LockTable {
+    /** Ranges that are not prefixes are searched one by one, so they have a lower limit. */
+    private static final int RANGES_PER_TRANSACTION = 1_000;
+    /** Each newcomer looks at the whole line, and one this long takes seconds to get through anyway. */
+    private static final int WAITERS_AHEAD = 4_096;
+
+    /** Up to here, an owner finds its own lock faster among its locks than among those on a row. */
+    private static final int FEW_LOCKS = 16;
+
+    /** A shorter line says too little about how fast it moves. */
+    private static final int FEWEST_FORECAST = 8;
+
+    private static final int MOST_SEARCHED = 10_000_000;
+
+    private static final int MARKS = 1 << 14;
+    private static final int ANY_KEY = 1;
+
+    /** A lock that a run needs. */
+    public record Need(int tableId, Span span, boolean exclusive) {
+        /** Two needs of the same lock compare as equal. */
+        public static final Comparator<Need> ORDER = Comparator.comparingInt(Need::tableId)
+                .thenComparing(Need::exclusive)
+                .thenComparing(need -> need.span.isPrefix())
+                .thenComparing(need -> need.span.from(), Arrays::compareUnsigned)
+                .thenComparing(need -> need.span.end(), Arrays::compareUnsigned);
+    }
+
+    /**
+     * Counts the locks by a hash of their table, and again by one of their table and first key column. So a write to a
+     * row that is not locked seldom has to wait for this table's monitor.
+     */
+    private final AtomicIntegerArray marks = new AtomicIntegerArray(MARKS);
+
+    private final AtomicLong serials = new AtomicLong();
+    private final Int2ObjectHashMap<LockTree> tables = new Int2ObjectHashMap<>();
+    /** What the last search found. It is empty between calls. */
+    private final List<Lock> overlapping = new ArrayList<>();
+
+    private final AtomicInteger waiters = new AtomicInteger();
+    private volatile Runnable onContention = () -> {};
+
+    private int count;
+
+    /** Whether any call waits for a lock. */
+    public boolean isContended() {
+        return waiters.get() > 0;
+    }
+
+    /** The action runs, on any thread, whenever the table becomes contended. It must not block. */
+    public void whenContended(Runnable action) {
+        onContention = action;
+    }
+
+    void countWaiters(int change) {
+        if (waiters.getAndAdd(change) == 0) {
+            onContention.run();
+        }
+    }
+
+    public synchronized int count() {
+        return count;
+    }
+
+    /**
+     * @param age lower is older
+     * @param onWound told, on any thread, after an older transaction has taken all its locks away. It must not block.
+     */
+    public LockOwner newOwner(long age, Runnable onWound) {
+        return new LockOwner(this, age, serials.incrementAndGet(), onWound);
+    }
+
+    /** Each row of a long run may have to be checked against thousands of ranges, or of holders of one lock. */
+    public static void checkSearch(long searched) {
+        if (searched > MOST_SEARCHED) {
+            throw ErrorCode.OVERLOADED.failure(
+                    "too many locks are held on this request's tables for a request this long");
+        }
+    }
+
+    /**
+     * Returns null if all are granted. Otherwise it returns the owner to wait for before trying again, which is the asker
+     * itself if that has been wounded. Throws a {@link Failure} if the wait would outlast the deadline.
+     */
+    public synchronized @Nullable LockOwner acquire(
+            LockOwner owner, List<Need> needs, long nowNanos, long deadlineNanos) {
+        if (owner.isReleased()) {
+            return owner;
+        }
+        boolean waited = owner.wanted != null;
+        stopWaiting(owner);
+        owner.searched = 0;
+        long patienceNanos = waited ? Long.MAX_VALUE : deadlineNanos - nowNanos;
+        // Exclusive ones first, or all who wait to rewrite a row would be given it to read, and then wound each other.
+        LockOwner blocker = acquire(owner, needs, true, patienceNanos);
+        blocker = blocker != null ? blocker : acquire(owner, needs, false, patienceNanos);
+        if (!waited) {
+            owner.joinedNanos = nowNanos;
+        } else if (blocker == null) {
+            owner.nanosPerWaiter = (nowNanos - owner.joinedNanos) / (owner.aheadAtJoin + 1);
+        }
+        return blocker;
+    }
+
+    private @Nullable LockOwner acquire(LockOwner owner, List<Need> needs, boolean exclusive, long patienceNanos) {
+        LockOwner blocker = null;
+        for (int i = 0; blocker == null && i < needs.size(); i++) {
+            Need need = needs.get(i);
+            if (need.exclusive == exclusive) {
+                checkSearch(owner.searched);
+                blocker = acquire(owner, need.tableId, need.span, exclusive, patienceNanos);
+            }
+        }
+        return blocker;
+    }
+
+    private @Nullable LockOwner acquire(
+            LockOwner owner, int tableId, Span span, boolean exclusive, long patienceNanos) {
+        LockTree node =
+                tables.computeIfAbsent(tableId, (int _) -> new LockTree()).nodeFor(span);
+        try {
+            boolean amongOwn = !exclusive && owner.held.size() <= FEW_LOCKS && node.isUnderSharedLock();
+            if (amongOwn && holds(owner, owner.held, tableId, span, exclusive)) {
+                return null;
+            }
+            owner.searched += node.findAround(span, !amongOwn, owner, overlapping);
+            boolean held = !amongOwn && holds(owner, overlapping, tableId, span, exclusive);
+            return held ? null : add(owner, tableId, span, exclusive, node, patienceNanos);
+        } finally {
+            overlapping.clear();
+            prune(tableId, node);
+        }
+    }
+
+    private @Nullable LockOwner add(
+            LockOwner owner, int tableId, Span span, boolean exclusive, LockTree node, long patienceNanos) {
+        checkRoom(owner, span);
+        LockOwner blocker = null;
+        int waitersAhead = 0;
+        long nanosPerWaiter = 0;
+        for (Lock lock : overlapping) {
+            LockOwner other = lock.owner();
+            if (conflicts(lock, owner, exclusive) && goesFirst(other, owner)) {
+                // Behind the youngest, so that the waiters for a hot row form a chain and each release wakes one.
+                blocker = blocker == null || blocker.isOlderThan(other) ? other : blocker;
+                waitersAhead += lock.granted() ? 0 : 1;
+                nanosPerWaiter = lock.granted() ? other.nanosPerWaiter : nanosPerWaiter;
+            }
+        }
+        if (waitersAhead >= WAITERS_AHEAD
+                || (waitersAhead >= FEWEST_FORECAST && waitersAhead * nanosPerWaiter > patienceNanos / 2)) {
+            throw ErrorCode.OVERLOADED.failure(waitersAhead + " transactions already wait for the same lock");
+        }
+        Lock added = new Lock(owner, tableId, span, exclusive, blocker == null, node);
+        node.add(added);
+        count++;
+        if (blocker == null) {
+            mark(added, 1);
+            owner.held.add(added);
+            owner.bytes += span.lockBytes();
+            owner.ranges += span.isPrefix() ? 0 : 1;
+        } else {
+            owner.wanted = added;
+            owner.aheadAtJoin = Math.max(owner.aheadAtJoin, waitersAhead);
+        }
+        // This comes last, or the last victim's release would remove the tree's node.
+        for (Lock lock : overlapping) {
+            LockOwner other = lock.owner();
+            if (lock.granted()
+                    && conflicts(lock, owner, exclusive)
+                    && !goesFirst(other, owner)
+                    && !other.isReleased()) {
+                release(other);
+                other.wounded();
+            }
+        }
+        return blocker;
+    }
+
+    private static boolean conflicts(Lock lock, LockOwner owner, boolean exclusive) {
+        return lock.owner() != owner && (exclusive || lock.exclusive());
+    }
+
+    private static boolean goesFirst(LockOwner other, LockOwner owner) {
+        return other.committing || other.isOlderThan(owner);
+    }
+
+    private static boolean holds(LockOwner owner, List<Lock> among, int tableId, Span span, boolean exclusive) {
+        for (Lock lock : among) {
+            if (lock.tableId() == tableId
+                    && lock.owner() == owner
+                    && lock.granted()
+                    && (lock.exclusive() || !exclusive)
+                    && lock.span().covers(span)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void checkRoom(LockOwner owner, Span span) {
+        Failure.checkLimit(owner.held.size() + 1L, Limits.LOCKS_PER_TRANSACTION, "locks in a transaction");
+        Failure.checkLimit(
+                owner.bytes + span.lockBytes(), Limits.LOCK_BYTES_PER_TRANSACTION, "bytes of locks in a transaction");
+        Failure.checkLimit(owner.ranges + (span.isPrefix() ? 0L : 1L), RANGES_PER_TRANSACTION, "ranges locked");
+    }
+
+    private void mark(Lock lock, int change) {
+        Span span = lock.span();
+        marks.addAndGet(markOf(lock.tableId(), 0), change);
+        marks.addAndGet(
+                markOf(
+                        lock.tableId(),
+                        span.sharedPrefixLength() == 0 ? ANY_KEY : LockTree.hashOfFirstColumn(span.from())),
+                change);
+    }
+
+    private static int markOf(int tableId, int hash) {
+        return (tableId * 0x9E37 + hash) & (MARKS - 1);
+    }
+
+    private boolean isMarked(int tableId, int hash) {
+        return marks.get(markOf(tableId, hash)) != 0;
+    }
+
+    public Probe newProbe() {
+        return new Probe();
+    }
+
+    /** One thread's way to look at the locks.  */
+    public final class Probe {
+        private final List<Lock> found = new ArrayList<>();
+        private int looked;
+        private @Nullable LockOwner own;
+
+        /** Later searches pass over this owner's locks. */
+        public void setOwn(@Nullable LockOwner owner) {
+            own = owner;
+        }
+
+        /**
+         * For a write that takes no locks because it happens in one step: who holds any lock on this row, if anyone. The
+         * row must be latched already, or a lock could be granted between the answer and the write.
+         */
+        public @Nullable LockOwner holderOf(int tableId, byte[] key, int keyLength) {
+            looked = 0;
+            if (!isMarked(tableId, 0)
+                    || !(isMarked(tableId, ANY_KEY) || isMarked(tableId, LockTree.hashOfFirstColumn(key)))) {
+                return null;
+            }
+            synchronized (LockTable.this) {
+                LockTree root = tables.get(tableId);
+                looked = root == null ? 0 : root.findOnRow(key, keyLength, own, found);
+            }
+            LockOwner holder = null;
+            for (int i = 0; holder == null && i < found.size(); i++) {
+                Lock lock = found.get(i);
+                holder = lock.granted() && !lock.owner().equals(own) ? lock.owner() : null;
+            }
+            found.clear();
+            return holder;
+        }
+
+        /** False if the table surely has no lock. */
+        public boolean mayHaveLocks(int tableId) {
+            return isMarked(tableId, 0);
+        }
+
+        /** How many locks the last search had to look at. */
+        public int searched() {
+            return looked;
+        }
+    }
+
+    /** From now on nothing wounds the owner. Returns false if it is too late for that. */
+    public synchronized boolean startCommitting(LockOwner owner) {
+        owner.committing = !owner.isReleased();
+        return owner.committing;
+    }
+
+    private void stopWaiting(LockOwner owner) {
+        if (owner.wanted != null) {
+            remove(owner.wanted);
+            owner.wanted = null;
+        }
+    }
+
+    public synchronized void release(LockOwner owner) {
+        stopWaiting(owner);
+        owner.held.forEach(this::remove);
+        owner.held.clear();
+        owner.onReleased();
+    }
+
+    /** Locks held and waited for, up to a limit. */
+    public synchronized List<Lock> list(int limit) {
+        List<Lock> all = new ArrayList<>();
+        tables.values().forEach(root -> root.findAround(Span.TABLE, true, null, all));
+        return all.subList(0, Math.min(limit, all.size()));
+    }
+
+    private void remove(Lock lock) {
+        if (lock.granted()) {
+            mark(lock, -1);
+        }
+        lock.node.remove(lock);
+        count--;
+
+        prune(lock.tableId(), lock.node);
+    }
+
+    private void prune(int tableId, LockTree node) {
+        if (node.prune()) {
+            tables.remove(tableId);
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package io.twinlog.transactions.state;
+
+import io.twinlog.ports.WriteBatch;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Values;
+import java.util.List;
+
+/** The row that bars all credentials until an operator confirms them. A history that has gone back may lack a revocation. */
+public final class CredentialHold {
+    /** Begins the row's name. */
+    public static final char MARK = '/';
+
+    private CredentialHold() {}
+
+    /**
+     * Returns false if there is no table of credentials.
+     *
+     * @param occasion differs from that of any earlier hold, whose delete may be unsettled
+     */
+    public static boolean put(Schema schema, String occasion, WriteBatch batch) {
+        Table table = schema.find(CredentialChanges.TABLE).orElse(null);
+        if (table == null) {
+            return false;
+        }
+        byte[] key = Keys.encode(List.of(Value.of(MARK + occasion)));
+        byte[] value =
+                new ByteSink().writeVarLong(0).toByteArrayWith(Values.encode(List.of(Value.of(""), Value.of(""))));
+        batch.put(DiskKeys.row(table.id(), key), value);
+        return true;
+    }
+}

@@ -1,0 +1,99 @@
+package io.twinlog.transactions.state;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.MalformedException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An entry of the disk log from the lock manager. All but a higher {@link Register} need the current registration. */
+public sealed interface DiskCommand {
+    int FORMAT = 1;
+    int REGISTER = 0;
+    int COMMIT = 1;
+    int SETTLE = 2;
+    int TIME = 3;
+    int KEEP_FORMER_TABLES = 4;
+
+    long registration();
+
+    record Register(long registration) implements DiskCommand {}
+
+    /**
+     * The commit point of a disk or mixed transaction.
+     *
+     * @param call with a client id of zero for the store's own work, whose outcome nobody will ask for
+     * @param writes both parts, as {@link Writes}
+     */
+    record Commit(
+            long registration,
+            CallId call,
+            byte[] result,
+            @Nullable SchemaChange schemaChange,
+            byte[] writes) implements DiskCommand {
+        int bytes() {
+            return result.length + writes.length;
+        }
+    }
+
+    /**
+     * Housekeeping.
+     *
+     * @param positions the memory log has committed this many of the oldest commits in the outbox, at these positions
+     * @param confirmed outcomes that their clients have
+     * @param abandoned outcomes whose clients are gone without them
+     */
+    record Settle(long registration, List<Long> positions, List<CallId> confirmed, List<CallId> abandoned)
+            implements DiskCommand {}
+
+    /** From feature level 4. */
+    record Time(long registration, StoredTime time) implements DiskCommand {}
+
+    /** From feature level 4. From here on the table store keeps the definitions that tables have had. */
+    record KeepFormerTables(long registration) implements DiskCommand {}
+
+    default byte[] encode() {
+        int bytes = this instanceof Commit commit ? commit.result().length : 0;
+        ByteSink out = new ByteSink(bytes + 64).writeByte(FORMAT).writeVarLong(registration());
+        switch (this) {
+            case Register _ -> out.writeByte(REGISTER);
+            case Commit commit -> {
+                commit.call().write(out.writeByte(COMMIT));
+                SchemaChange.write(commit.schemaChange(), out.writeBytes(commit.result()));
+                return out.writeVarLong(commit.writes().length).toByteArrayWith(commit.writes());
+            }
+            case Time stored -> stored.time().write(out.writeByte(TIME));
+            case KeepFormerTables _ -> out.writeByte(KEEP_FORMER_TABLES);
+            case Settle settle ->
+                out.writeByte(SETTLE)
+                        .writeList(settle.positions(), (position, to) -> to.writeVarLong(position))
+                        .writeList(settle.confirmed(), CallId::write)
+                        .writeList(settle.abandoned(), CallId::write);
+        }
+        return out.toByteArray();
+    }
+
+    static DiskCommand decode(byte[] command) {
+        ByteSource in = new ByteSource(command);
+        int format = in.readByte();
+        if (format != FORMAT) {
+            throw new MalformedException("the disk log has an entry of format " + format);
+        }
+        long registration = in.readVarLong();
+        int kind = in.readByte();
+        return switch (kind) {
+            case REGISTER -> new Register(registration);
+            case COMMIT ->
+                new Commit(registration, CallId.read(in), in.readBytes(), SchemaChange.read(in), in.readBytes());
+            case TIME -> new Time(registration, StoredTime.read(in));
+            case KEEP_FORMER_TABLES -> new KeepFormerTables(registration);
+            case SETTLE ->
+                new Settle(
+                        registration,
+                        in.readList(ByteSource::readVarLong),
+                        in.readList(CallId::read),
+                        in.readList(CallId::read));
+            default -> throw new MalformedException("the disk log has an entry of kind " + kind);
+        };
+    }
+}

@@ -1,0 +1,447 @@
+package io.twinlog.transactions.state;
+
+import io.twinlog.cluster.DiskMachine;
+import io.twinlog.ports.StoreKeys;
+import io.twinlog.ports.WriteBatch;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.SchemaEdit;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Version;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the disk log has built. A commit waits in the outbox until a later entry <i>settles</i> it, by noting that
+ * the memory log has committed its publish, or by a reset. Only then do its rows and its schema reach the table store,
+ * which is therefore never ahead of what is published.
+ */
+public final class DiskState implements DiskMachine {
+    private static final int FORMAT = 1;
+    private static final int SKIPPED_IDS = 1000;
+    private static final long START_OF_2025 = 1_735_689_600;
+    private static final int HIGHEST_JUMP = 2_000_000_000;
+
+    /** @param position zero until it is settled */
+    public record Committed(long diskIndex, long epoch, long position, byte[] result) {}
+
+    private record Settling(long entryIndex, long settledThrough, long settledBytes) {}
+
+    private final NavigableMap<Long, DiskCommand.Commit> outbox = new TreeMap<>();
+    private final Map<CallId, Committed> outcomes = new LinkedHashMap<>();
+    private final Deque<Settling> unwritten = new ArrayDeque<>();
+    private final RequestVersions requestVersions = new RequestVersions();
+    private boolean loaded;
+    private long loads;
+    private long applied;
+    private long epoch;
+    private long registration;
+    private long registeredAt;
+    private long settledThrough;
+    private long writtenThrough;
+    private long abandonedThrough;
+    private long memoryTableDroppedAt;
+    private long outcomeBytes;
+    private long outboxBytes;
+    // The sizes of all the commits that have left the outbox, and of those that the table store then took.
+    private long settledBytes;
+    private long writtenBytes;
+    private StoredSchema schema = new StoredSchema();
+    private FormerTables formers = new FormerTables();
+    private @Nullable StoredTime time;
+
+    public boolean isLoaded() {
+        return loaded;
+    }
+
+    /** Changes whenever the table store's content is replaced. */
+    public long loads() {
+        return loads;
+    }
+
+    /** No later commit can have this index or a lower one. */
+    public long applied() {
+        return applied;
+    }
+
+    public long epoch() {
+        return epoch;
+    }
+
+    /** The highest so far. */
+    public long registration() {
+        return registration;
+    }
+
+    /** The index of the entry that began the current registration, or zero if a reset has ended it. */
+    public long registeredAt() {
+        return registeredAt;
+    }
+
+    /** The index of the last commit that has left the outbox. The table store holds no later rows. */
+    public long settledThrough() {
+        return settledThrough;
+    }
+
+    /** The table store holds the rows of every commit up to this one. */
+    public long writtenThrough() {
+        return writtenThrough;
+    }
+
+    /** The outcome of a commit up to this index may have been dropped before its client had it. */
+    public long abandonedThrough() {
+        return abandonedThrough;
+    }
+
+    /** Whether a commit after this index has dropped a memory table, up to the one that left this schema. */
+    public boolean droppedMemoryTableAfter(long index, Schema published) {
+        return memoryTableDroppedAt > index || lacksMemoryTable(schema.get(), published);
+    }
+
+    private static boolean lacksMemoryTable(Schema earlier, Schema later) {
+        Set<TableRef> kept = later.tables().stream().map(TableRef::of).collect(Collectors.toSet());
+        return earlier.tables().stream().map(TableRef::of).anyMatch(table -> !table.onDisk() && !kept.contains(table));
+    }
+
+    /** The schema as of {@link #settledThrough}. */
+    public Schema schema() {
+        return schema.get();
+    }
+
+    public boolean keepsFormerTables() {
+        return formers.areKept();
+    }
+
+    /** The tables with the names that they had at this version, if the table store knows those. */
+    public Optional<List<Table>> tablesAt(Version at, List<Integer> tableIds) {
+        return formers.at(at, tableIds, epoch, schema.get());
+    }
+
+    /** Null until a lock manager has stored one. */
+    public @Nullable StoredTime time() {
+        return time;
+    }
+
+    public NavigableMap<Long, DiskCommand.Commit> outbox() {
+        return Collections.unmodifiableNavigableMap(outbox);
+    }
+
+    public Map<CallId, Committed> outcomes() {
+        return Collections.unmodifiableMap(outcomes);
+    }
+
+    public long outboxBytes() {
+        return outboxBytes;
+    }
+
+    /** The size of the commits that have left the outbox, and still wait on the heap for the table store. */
+    public long unwrittenBytes() {
+        return settledBytes - writtenBytes;
+    }
+
+    public long outcomeBytes() {
+        return outcomeBytes;
+    }
+
+    @Override
+    public void unload() {
+        loaded = false;
+        loads++;
+        outbox.clear();
+        outcomes.clear();
+        unwritten.clear();
+        applied = epoch = registration = registeredAt = 0;
+        settledThrough = writtenThrough = abandonedThrough = memoryTableDroppedAt = 0;
+        outcomeBytes = outboxBytes = settledBytes = writtenBytes = 0;
+        schema = new StoredSchema();
+        formers = new FormerTables();
+        time = null;
+    }
+
+    @Override
+    public void load(List<StoredRow> state) {
+        unload();
+        for (StoredRow row : state) {
+            ByteSource key = new ByteSource(row.key(), 1, row.key().length - 1);
+            ByteSource value = new ByteSource(row.value());
+            switch (key.readByte()) {
+                case DiskKeys.HEAD -> readHead(value);
+                case DiskKeys.SCHEMA -> schema.load(value);
+                case DiskKeys.TABLE -> schema.loadTable(value);
+                case DiskKeys.FORMER -> formers.load(key, value);
+                case DiskKeys.TIME -> time = StoredTime.read(value);
+                case DiskKeys.OUTBOX -> enqueue(key.readLong(), (DiskCommand.Commit) DiskCommand.decode(row.value()));
+                case DiskKeys.OUTCOME ->
+                    remember(
+                            CallId.read(key),
+                            new Committed(
+                                    value.readVarLong(), value.readVarLong(), value.readVarLong(), value.readBytes()));
+                default -> throw new MalformedException("the table store has a key of a later format");
+            }
+        }
+        writtenThrough = settledThrough;
+        loaded = true;
+    }
+
+    @Override
+    public void apply(long index, byte[] encoded, WriteBatch effects) {
+        applied = index;
+        DiskCommand command = DiskCommand.decode(encoded);
+        boolean current = registeredAt != 0 && command.registration() == registration;
+        switch (command) {
+            case DiskCommand.Register register
+            when register.registration() > registration -> {
+                registration = register.registration();
+                registeredAt = index;
+                writeHead(effects);
+            }
+            case DiskCommand.Commit commit
+            when current -> {
+                enqueue(index, commit);
+                effects.put(outboxKey(index), encoded);
+                if (commit.call().clientId() != 0) {
+                    putOutcome(commit.call(), new Committed(index, epoch, 0, commit.result()), effects);
+                }
+            }
+            case DiskCommand.Settle settle
+            when current -> {
+                settle.confirmed().forEach(call -> forget(call, effects));
+                settle.abandoned()
+                        .forEach(call -> abandonedThrough = Math.max(abandonedThrough, forget(call, effects)));
+                settle.positions().forEach(position -> settleOldest(position, effects));
+                if (!settle.confirmed().isEmpty() || !settle.abandoned().isEmpty()) {
+                    formers.forgetUnneeded(this::firstOutcome, effects);
+                }
+                writeHead(effects);
+            }
+            case DiskCommand.Time stored
+            when current -> {
+                time = stored.time();
+                effects.put(
+                        DiskKeys.state(DiskKeys.TIME).toByteArray(),
+                        time.write(new ByteSink()).toByteArray());
+            }
+            case DiskCommand.KeepFormerTables _ when current -> formers.beginKeeping(effects);
+            default -> {}
+        }
+    }
+
+    @Override
+    public void reset(long index, long newEpoch, WriteBatch effects) {
+        applied = index;
+        while (!outbox.isEmpty()) {
+            settleOldest(Version.END_OF_EPOCH + outbox.firstKey(), effects);
+        }
+        epoch = newEpoch;
+        registeredAt = 0;
+        writeHead(effects);
+    }
+
+    /** Takes a row of the outbox that was not loaded, and settles it as a reset would. No earlier one may be left. */
+    void settleStored(StoredRow row, WriteBatch effects) {
+        long index = indexInOutbox(row);
+        enqueue(index, (DiskCommand.Commit) DiskCommand.decode(row.value()));
+        reset(index, epoch, effects);
+        written(index);
+    }
+
+    @Override
+    public void beginEra(long index, long number, WriteBatch effects) {
+        Schema before = schema.get();
+        long revision = Math.max(before.revision() + 1, number);
+        // An id is an int, so it jumps to the time in seconds, and counts those from a later year.
+        int nextId =
+                Math.max(before.nextId() + SKIPPED_IDS, Math.clamp(number / 1000 - START_OF_2025, 0, HIGHEST_JUMP));
+        SchemaEdit jump = new SchemaEdit(before.revision(), revision, nextId, List.of(), List.of());
+        schema.apply(new SchemaChange.Edit(jump, ""), new Version(number, 0), effects);
+        // A client may hold a version of the history that was given up.
+        formers.erase(effects);
+        formers = new FormerTables();
+        if (CredentialHold.put(before, "era-" + number, effects)) {
+            // It counts as a commit, so that no node reads the credentials from a store that lacks the row.
+            settledThrough = index;
+            writeHead(effects);
+        }
+    }
+
+    @Override
+    public void survive(List<StoredRow> state, long index, WriteBatch effects) {
+        StoredState stored = new StoredState();
+        state.forEach(stored::add);
+        var _ = CredentialHold.put(stored.schema(), "recovered-" + stored.epoch() + "-" + index, effects);
+    }
+
+    @Override
+    public void written(long index) {
+        while (!unwritten.isEmpty() && unwritten.getFirst().entryIndex <= index) {
+            Settling written = unwritten.removeFirst();
+            writtenThrough = written.settledThrough;
+            writtenBytes = written.settledBytes;
+        }
+    }
+
+    @Override
+    public List<byte[]> rowsWrittenBy(byte[] command) {
+        List<byte[]> keys = new ArrayList<>();
+        if (DiskCommand.decode(command) instanceof DiskCommand.Commit commit) {
+            for (Writes writes = new Writes(new ByteSource(commit.writes())); writes.next(); ) {
+                if (writes.onDisk()) {
+                    keys.add(DiskKeys.row(writes.tableId(), writes.key()));
+                }
+            }
+        }
+        return keys;
+    }
+
+    @Override
+    public long firstHeldBack(List<StoredRow> state) {
+        return state.stream()
+                .filter(row -> row.key()[0] == StoreKeys.ENGINE && row.key()[1] == DiskKeys.OUTBOX)
+                .mapToLong(DiskState::indexInOutbox)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private static long indexInOutbox(StoredRow row) {
+        return new ByteSource(row.key(), 2, Long.BYTES).readLong();
+    }
+
+    private void enqueue(long index, DiskCommand.Commit commit) {
+        outbox.put(index, commit);
+        outboxBytes += commit.bytes();
+    }
+
+    private void settleOldest(long position, WriteBatch effects) {
+        Map.Entry<Long, DiskCommand.Commit> oldest = Objects.requireNonNull(outbox.pollFirstEntry());
+        Version version = new Version(epoch, position);
+        DiskCommand.Commit commit = requestVersions.stamp(oldest.getValue(), schema.get(), version);
+        settledThrough = oldest.getKey();
+        outboxBytes -= commit.bytes();
+        settledBytes += commit.bytes();
+        effects.delete(outboxKey(settledThrough));
+        for (Writes writes = new Writes(new ByteSource(commit.writes())); writes.next(); ) {
+            if (writes.onDisk()) {
+                byte[] key = DiskKeys.row(writes.tableId(), writes.key());
+                byte[] value = writes.value();
+                if (value == null) {
+                    effects.delete(key);
+                } else {
+                    effects.put(key, value);
+                }
+            }
+        }
+        formers.onSettled(version, effects);
+        if (commit.schemaChange() != null) {
+            changeSchema(commit.schemaChange(), version, effects);
+        }
+        Committed outcome = outcomes.get(commit.call());
+        if (outcome != null) {
+            putOutcome(commit.call(), new Committed(settledThrough, outcome.epoch, position, outcome.result), effects);
+        }
+    }
+
+    private void changeSchema(SchemaChange change, Version version, WriteBatch effects) {
+        Schema before = schema.get();
+        schema.apply(change, version, effects);
+        Schema changed = schema.get();
+        Set<TableRef> kept = new HashSet<>(TableRef.allOf(changed));
+        for (TableRef table : TableRef.allOf(before)) {
+            if (table.onDisk() && !kept.contains(table)) {
+                effects.deleteRange(DiskKeys.tableStart(table.id()), DiskKeys.tableStart(table.id() + 1));
+            }
+        }
+        if (lacksMemoryTable(before, changed)) {
+            memoryTableDroppedAt = settledThrough;
+        }
+        long surelyThrough = version.position() < Version.END_OF_EPOCH ? version.position() : lastSettledOutcome();
+        formers.onChange(settledThrough, version, surelyThrough, PastTables.superseded(before, changed), effects);
+    }
+
+    private long firstOutcome() {
+        return outcomes.values().stream().mapToLong(Committed::diskIndex).min().orElse(Long.MAX_VALUE);
+    }
+
+    /** The highest position in this epoch that an outcome got before the reset, or zero. */
+    private long lastSettledOutcome() {
+        return outcomes.values().stream()
+                .filter(outcome -> outcome.epoch == epoch && outcome.position < Version.END_OF_EPOCH)
+                .mapToLong(Committed::position)
+                .max()
+                .orElse(0);
+    }
+
+    private void putOutcome(CallId call, Committed outcome, WriteBatch effects) {
+        remember(call, outcome);
+        ByteSink value = new ByteSink().writeVarLong(outcome.diskIndex).writeVarLong(outcome.epoch);
+        effects.put(
+                outcomeKey(call),
+                value.writeVarLong(outcome.position)
+                        .writeVarLong(outcome.result.length)
+                        .toByteArrayWith(outcome.result));
+    }
+
+    private void remember(CallId call, Committed outcome) {
+        if (outcomes.put(call, outcome) == null) {
+            outcomeBytes += outcome.result.length;
+        }
+    }
+
+    /** Returns the index of the commit, or zero if it was forgotten already. */
+    private long forget(CallId call, WriteBatch effects) {
+        Committed outcome = outcomes.remove(call);
+        if (outcome == null) {
+            return 0;
+        }
+        outcomeBytes -= outcome.result.length;
+        effects.delete(outcomeKey(call));
+        return outcome.diskIndex;
+    }
+
+    private void writeHead(WriteBatch effects) {
+        unwritten.add(new Settling(applied, settledThrough, settledBytes));
+        ByteSink head = new ByteSink().writeByte(FORMAT).writeVarLong(epoch);
+        head.writeVarLong(registration).writeVarLong(registeredAt);
+        head.writeVarLong(settledThrough).writeVarLong(abandonedThrough).writeVarLong(memoryTableDroppedAt);
+        effects.put(DiskKeys.state(DiskKeys.HEAD).toByteArray(), head.toByteArray());
+    }
+
+    private void readHead(ByteSource head) {
+        int format = head.readByte();
+        if (format != FORMAT) {
+            throw new MalformedException("the table store has format " + format);
+        }
+        epoch = head.readVarLong();
+        registration = head.readVarLong();
+        registeredAt = head.readVarLong();
+        settledThrough = head.readVarLong();
+        abandonedThrough = head.readVarLong();
+        // A folder of release 0.1 lacks this field.
+        memoryTableDroppedAt = head.hasRemaining() ? head.readVarLong() : 0;
+    }
+
+    private static byte[] outboxKey(long index) {
+        return DiskKeys.state(DiskKeys.OUTBOX).writeLong(index).toByteArray();
+    }
+
+    private static byte[] outcomeKey(CallId call) {
+        ByteSink key = DiskKeys.state(DiskKeys.OUTCOME);
+        call.write(key);
+        return key.toByteArray();
+    }
+}

@@ -1,0 +1,173 @@
+package io.twinlog.transactions.state;
+
+import io.twinlog.ports.WriteBatch;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Version;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@link PastTables} is to the memory log, for the settled changes in the table store. The outcome of a disk commit
+ * outlasts a reset, and so must the names of its columns. A definition goes with the last outcome before its change, or
+ * sooner if room is short.
+ */
+final class FormerTables {
+    private static final long MOST_BYTES = 512 << 10;
+    private static final int ENTRY_BYTES = 192;
+
+    /**
+     * @param diskIndex of the commit that changed or dropped the table
+     * @param until that commit's version
+     * @param surelyThrough a reset moves a change to the end of its epoch. Its first place is known only to be after this one
+     */
+    private record Former(long diskIndex, int tableId, Version until, long surelyThrough, byte[] definition) {
+        byte[] key() {
+            return DiskKeys.state(DiskKeys.FORMER)
+                    .writeLong(diskIndex)
+                    .writeInt(tableId)
+                    .toByteArray();
+        }
+
+        long bytes() {
+            return (long) ENTRY_BYTES + definition.length;
+        }
+
+        boolean mayPrecede(Version at) {
+            return at.epoch() == until.epoch() && at.position() > surelyThrough && at.position() < Version.END_OF_EPOCH;
+        }
+    }
+
+    private final Deque<Former> formers = new ArrayDeque<>();
+    private long bytes;
+
+    /** Every settled change after this is known. Null while none are kept, and zero until the first commit since is settled. */
+    private @Nullable Version knownFrom;
+
+    private Version lastChange = Version.ZERO;
+
+    boolean areKept() {
+        return knownFrom != null;
+    }
+
+    /** @param key what follows its kind */
+    void load(ByteSource key, ByteSource value) {
+        if (key.hasRemaining()) {
+            add(new Former(key.readLong(), key.readInt(), Version.read(value), value.readVarLong(), value.readBytes()));
+        } else {
+            knownFrom = Version.read(value);
+            lastChange = Version.read(value);
+        }
+    }
+
+    void beginKeeping(WriteBatch effects) {
+        if (knownFrom == null) {
+            writeHead(Version.ZERO, effects);
+        }
+    }
+
+    /** Deletes all that is stored. The object must not be used again. */
+    void erase(WriteBatch effects) {
+        if (knownFrom != null) {
+            formers.forEach(former -> effects.delete(former.key()));
+            effects.delete(DiskKeys.state(DiskKeys.FORMER).toByteArray());
+        }
+    }
+
+    void onSettled(Version version, WriteBatch effects) {
+        if (Version.ZERO.equals(knownFrom)) {
+            writeHead(version, effects);
+        }
+    }
+
+    void onChange(long diskIndex, Version version, long surelyThrough, List<Table> changed, WriteBatch effects) {
+        if (knownFrom == null) {
+            return;
+        }
+        for (Table table : Schema.ofOnly(changed).withoutRowData().tables()) {
+            ByteSink definition = new ByteSink(table.encodedBytes());
+            table.write(definition);
+            Former former = new Former(diskIndex, table.id(), version, surelyThrough, definition.toByteArray());
+            add(former);
+            ByteSink value = new ByteSink();
+            version.write(value);
+            effects.put(
+                    former.key(),
+                    value.writeVarLong(surelyThrough)
+                            .writeBytes(former.definition)
+                            .toByteArray());
+        }
+        lastChange = version;
+        forgetWhile(_ -> bytes > MOST_BYTES, effects);
+    }
+
+    /** @param firstOutcome gives the lowest disk index among the outcomes that are left */
+    void forgetUnneeded(LongSupplier firstOutcome, WriteBatch effects) {
+        long first = formers.isEmpty() ? 0 : firstOutcome.getAsLong();
+        if (!formers.isEmpty() && formers.getFirst().diskIndex <= first) {
+            forgetWhile(oldest -> oldest.diskIndex <= first, effects);
+        }
+    }
+
+    private void forgetWhile(Predicate<Former> goes, WriteBatch effects) {
+        Version from = Objects.requireNonNull(knownFrom);
+        while (!formers.isEmpty() && goes.test(formers.getFirst())) {
+            Former oldest = formers.removeFirst();
+            bytes -= oldest.bytes();
+            from = oldest.until;
+            effects.delete(oldest.key());
+        }
+        writeHead(from, effects);
+    }
+
+    private void add(Former former) {
+        formers.add(former);
+        bytes += former.bytes();
+    }
+
+    private void writeHead(Version from, WriteBatch effects) {
+        knownFrom = from;
+        ByteSink head = new ByteSink();
+        from.write(head);
+        lastChange.write(head);
+        effects.put(DiskKeys.state(DiskKeys.FORMER).toByteArray(), head.toByteArray());
+    }
+
+    /**
+     * The tables with the names that they had at this version, or nothing if those are not known for certain.
+     *
+     * @param epoch all commits of earlier ones are settled
+     */
+    Optional<List<Table>> at(Version at, List<Integer> tableIds, long epoch, Schema settled) {
+        boolean isSettled = at.epoch() < epoch || at.compareTo(lastChange) <= 0;
+        if (knownFrom == null || knownFrom.equals(Version.ZERO) || at.compareTo(knownFrom) < 0 || !isSettled) {
+            return Optional.empty();
+        }
+        Set<Integer> wanted = new HashSet<>(tableIds);
+        Map<Integer, Table> found = new HashMap<>();
+        for (Former former : formers) {
+            if (former.until.compareTo(at) > 0 && wanted.remove(former.tableId)) {
+                if (former.mayPrecede(at)) {
+                    return Optional.empty();
+                }
+                found.put(former.tableId, Table.read(new ByteSource(former.definition)));
+            }
+        }
+        return Optional.of(tableIds.stream()
+                .flatMap(id -> Stream.ofNullable(found.containsKey(id) ? found.get(id) : settled.withId(id)))
+                .toList());
+    }
+}

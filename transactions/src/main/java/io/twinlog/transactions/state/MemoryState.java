@@ -1,0 +1,240 @@
+package io.twinlog.transactions.state;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.HistoryId;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Version;
+import io.twinlog.transactions.commit.Gate;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that one epoch's memory log has built. On the lock manager the tables run ahead, to the <i>tail</i>: they hold
+ * entries that are not yet committed, which {@link #rollBack} takes out again. Elsewhere the tail is what is committed.
+ */
+public final class MemoryState {
+
+    private final Gate gate;
+    private final HistoryId history;
+    private final MemoryTables tables;
+    private final RowImages images;
+    private final ImageWriter writer;
+    private final PublishedRows diskRows;
+    private final Outcomes outcomes = new Outcomes();
+    private final PastTables pastTables = new PastTables();
+    private final ExpiryClock expiryClock = new ExpiryClock(this);
+    private final Set<Integer> awaitingExpiry = new ConcurrentSkipListSet<>();
+    private final CredentialChanges credentialChanges = new CredentialChanges();
+    private volatile int featureLevel;
+    private long registration;
+    private String registeredNode = "";
+    private Cut committed = Cut.START;
+    private long position;
+    private long publishedDiskIndex;
+    private Schema schema = Schema.EMPTY;
+
+    public MemoryState(Gate gate, HistoryId history, long hashSeed, PublishedRows diskRows) {
+        this.gate = gate;
+        this.history = history;
+        this.tables = new MemoryTables(gate, hashSeed);
+        this.images = new RowImages(tables);
+        this.writer = new ImageWriter(tables, tables.store(gate.shut()).access());
+        this.diskRows = diskRows;
+        diskRows.restartAt(gate.shut(), 0);
+    }
+
+    /** The loop keeps the workers told. */
+    public void setFeatureLevel(int level) {
+        if (featureLevel != level) {
+            featureLevel = level;
+        }
+    }
+
+    /** False while some node may be too old to read what this feature level stores. */
+    public boolean hasReached(int level) {
+        return featureLevel >= level;
+    }
+
+    public ExpiryClock expiryClock() {
+        return expiryClock;
+    }
+
+    /** The ids of the tables that workers have asked the lock manager to make ready for rows that expire. */
+    public Set<Integer> awaitingExpiry() {
+        return awaitingExpiry;
+    }
+
+    public CredentialChanges credentialChanges() {
+        return credentialChanges;
+    }
+
+    public long epoch() {
+        return history.epoch();
+    }
+
+    /** Zero until the epoch's first lock manager has registered; until then there is not even a schema. */
+    public long registration() {
+        return registration;
+    }
+
+    /** The node that holds, or last held, the {@link #registration}. */
+    public String registeredNode() {
+        return registeredNode;
+    }
+
+    public MemoryTables tables() {
+        return tables;
+    }
+
+    public PastTables pastTables() {
+        return pastTables;
+    }
+
+    public Outcomes outcomes() {
+        return outcomes;
+    }
+
+    public Cut committed() {
+        return committed;
+    }
+
+    public Cut tail() {
+        return new Cut(position, publishedDiskIndex, schema);
+    }
+
+    /** The position at the tail of the log. */
+    public long position() {
+        return position;
+    }
+
+    /** The position at the tail of the log. */
+    public Schema schema() {
+        return schema;
+    }
+
+    /** On a follower: the tables hold every row up to this position, and every publish before it has been made. */
+    void commitAt(long applied) {
+        position = applied;
+        commitThrough(tail());
+    }
+
+    /** Takes the first record of a later registration's entry. */
+    void register(Gate.Shut shut, MemoryEntry record) {
+        SchemaChange start = record.schemaChange();
+        if (record.kind() != MemoryEntry.Kind.REGISTER || start == null) {
+            return;
+        }
+        if (registration == 0) {
+            startAt(shut, new Cut(0, record.diskIndex(), start.applyTo(Schema.EMPTY)));
+        }
+        register(record.registration(), new String(record.payload(), StandardCharsets.UTF_8));
+    }
+
+    void register(long number, String node) {
+        registration = number;
+        registeredNode = node;
+    }
+
+    void startAt(Gate.Shut shut, Cut start) {
+        // Nothing says what became of the credentials before this cut.
+        credentialChanges.onGap();
+        committed = new Cut(
+                start.position(), start.publishedDiskIndex(), start.schema().in(history));
+        pastTables.startAt(start.position());
+        moveTailToCommitted();
+        tables.createMissing(shut, schema);
+        diskRows.restartAt(shut, publishedDiskIndex);
+    }
+
+    /** Gives the next position to a record that the lock manager has just put at the tail. */
+    public long takePosition() {
+        return ++position;
+    }
+
+    /** The lock manager has put the workers' records up to this position at the tail. */
+    public void advanceTo(long gathered) {
+        position = gathered;
+    }
+
+    /** The part of a publish that is not memory rows. The lock manager gives it the next position. */
+    public void publish(Gate.Shut shut, long diskIndex, @Nullable SchemaChange change, Writes writes) {
+        publishAt(shut, position + 1, diskIndex, change, writes);
+    }
+
+    void publishAt(Gate.Shut shut, long at, long diskIndex, @Nullable SchemaChange change, Writes writes) {
+        if (diskIndex <= publishedDiskIndex) {
+            throw new IllegalStateException("disk entry " + diskIndex + " is published after " + publishedDiskIndex);
+        }
+        publishedDiskIndex = diskIndex;
+        if (change != null) {
+            Schema before = schema;
+            schema = change.applyAt(new Version(epoch(), at), before);
+            pastTables.onChange(at, before, schema);
+            tables.createMissing(shut, schema);
+        }
+        credentialChanges.onSchema(schema);
+        credentialChanges.onWrites(writes.rest(), epoch(), at);
+        diskRows.followSchema(shut, schema);
+        diskRows.publish(shut, diskIndex, writes);
+    }
+
+    /** Writes the memory rows among these. */
+    public void write(Gate.Shut shut, Writes writes, ByteSink undo) {
+        int source = images.addSource(writes.array());
+        writes.addTo(images);
+        writer.begin(images, 0, 1);
+        writer.write(Integer.MAX_VALUE);
+        ByteSource oldRows = writer.takeOldRows(source);
+        undo.writeRaw(oldRows.array(), oldRows.position(), oldRows.remaining());
+        writer.end();
+        images.clear();
+    }
+
+    /** An entry whose rows the lock manager has already written is now committed. */
+    public void commitOwn(byte[] entry, Cut after) {
+        for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {
+            outcomes.apply(record);
+        }
+        commitThrough(after);
+    }
+
+    /** A dropped table keeps its rows until the drop is committed, because nothing could bring them back. */
+    private void commitThrough(Cut cut) {
+        if (cut.schema().revision() != committed.schema().revision()) {
+            tables.dropOthers(gate.shut(), cut.schema(), cut.schema().nextId());
+        }
+        committed = cut;
+        outcomes.endEntry();
+    }
+
+    /** Takes out the rows of an entry that was never committed here. The last such entry goes first. */
+    public void undo(Gate.Shut shut, byte[] entry, byte[] undo) {
+        List<Writes> transactions = new ArrayList<>();
+        for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {
+            transactions.add(record.writes());
+        }
+        tables.undo(tables.store(shut).access(), transactions, new ByteSource(undo));
+    }
+
+    /** Moves the tail back to what is committed, once every later entry has been {@link #undo undone}. */
+    public void rollBack(Gate.Shut shut) {
+        if (publishedDiskIndex != committed.publishedDiskIndex()) {
+            diskRows.restartAt(shut, committed.publishedDiskIndex());
+        }
+        moveTailToCommitted();
+        tables.dropOthers(shut, schema, Integer.MAX_VALUE);
+    }
+
+    private void moveTailToCommitted() {
+        position = committed.position();
+        publishedDiskIndex = committed.publishedDiskIndex();
+        schema = committed.schema();
+        pastTables.rollBackTo(position);
+        credentialChanges.onSchema(schema);
+    }
+}

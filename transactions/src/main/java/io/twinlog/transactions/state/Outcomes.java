@@ -1,0 +1,126 @@
+package io.twinlog.transactions.state;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the memory log remembers so that a request runs at most once: the sessions, and the positions at which disk
+ * commits were published. Unlike the tables, it takes only committed entries, even on the lock manager.
+ */
+public final class Outcomes {
+    /**
+     * Clients' records keep this much spare room in all, because busy clients fill the room that confirmations free at
+     * once.
+     */
+    private static final long MOST_SPARE_BYTES = 8 << 20;
+
+    private final Long2ObjectHashMap<ClientRecord> sessions = new Long2ObjectHashMap<>();
+    private final NavigableMap<Long, Long> publishedPositions = new TreeMap<>();
+    private long unconfirmedBytes;
+    private long spareBytes;
+
+    /**
+     * The size as of the last whole entry. Workers read this field, so it is written far less often than the exact one.
+     */
+    private volatile long publishedBytes;
+
+    public @Nullable ClientRecord session(long clientId) {
+        return sessions.get(clientId);
+    }
+
+    public int sessionCount() {
+        return sessions.size();
+    }
+
+    public List<Long> clientIds() {
+        return List.copyOf(sessions.keySet());
+    }
+
+    /** Any thread may call this. */
+    public long unconfirmedBytes() {
+        return publishedBytes;
+    }
+
+    void endEntry() {
+        publishedBytes = unconfirmedBytes;
+    }
+
+    /**
+     * The position of each publish, by its disk index. It has at least every committed publish that the disk log has
+     * not settled.
+     */
+    public NavigableMap<Long, Long> publishedPositions() {
+        return Collections.unmodifiableNavigableMap(publishedPositions);
+    }
+
+    void apply(MemoryEntry record) {
+        switch (record.kind()) {
+            case REGISTER, MARK -> {}
+            case OPEN_SESSION ->
+                sessions.putIfAbsent(
+                        record.clientId(),
+                        new ClientRecord(record.position(), new String(record.payload(), StandardCharsets.UTF_8)));
+            case PUBLISH -> {
+                publishedPositions.headMap(record.settledThrough(), true).clear();
+                publishedPositions.put(record.diskIndex(), record.position());
+            }
+            case COMMIT, CONFIRM, CLOSE_SESSION -> applyToSession(record);
+        }
+    }
+
+    private void applyToSession(MemoryEntry record) {
+        ClientRecord session = sessions.get(record.clientId());
+        if (session == null) {
+            return;
+        }
+        unconfirmedBytes -= session.unconfirmedBytes();
+        spareBytes -= session.spareBytes();
+        if (record.kind() == MemoryEntry.Kind.CLOSE_SESSION) {
+            sessions.remove(record.clientId());
+            return;
+        }
+        if (record.kind() == MemoryEntry.Kind.COMMIT) {
+            record.addOutcomeTo(session);
+        } else {
+            byte[] payload = record.payload();
+            long[] except = new long[payload.length / Long.BYTES];
+            ByteBuffer.wrap(payload).asLongBuffer().get(except);
+            session.confirm(record.sequence(), except);
+            if (spareBytes + session.spareBytes() > MOST_SPARE_BYTES
+                    && session.spareBytes() > session.unconfirmedBytes()) {
+                session.dropSpareRoom();
+            }
+        }
+        spareBytes += session.spareBytes();
+        unconfirmedBytes += session.unconfirmedBytes();
+    }
+
+    void write(ByteSink out) {
+        out.writeVarLong(sessions.size());
+        sessions.forEachLong((clientId, session) -> session.write(out.writeLong(clientId)));
+        out.writeVarLong(publishedPositions.size());
+        publishedPositions.forEach(
+                (diskIndex, position) -> out.writeVarLong(diskIndex).writeVarLong(position));
+    }
+
+    void read(ByteSource in) {
+        for (int left = in.readVarInt(); left > 0; left--) {
+            long clientId = in.readLong();
+            ClientRecord session = ClientRecord.read(in);
+            sessions.put(clientId, session);
+            spareBytes += session.spareBytes();
+            unconfirmedBytes += session.unconfirmedBytes();
+        }
+        for (int left = in.readVarInt(); left > 0; left--) {
+            publishedPositions.put(in.readVarLong(), in.readVarLong());
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.twinlog.transactions.state;
+
+import io.twinlog.ports.StoreKeys;
+import io.twinlog.ports.WriteBatch;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.StoredRow;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The epoch and the schema in a table store that no node is using, such as a backup's. */
+public final class StoredState {
+    private final List<StoredRow> rows = new ArrayList<>();
+    private final List<SchemaChange> unsettled = new ArrayList<>();
+    private @Nullable DiskState settling;
+
+    /** Takes each row under {@link StoreKeys#ENGINE}, in order, and keeps little of them. */
+    public void add(StoredRow row) {
+        int kind = kindOf(row);
+        if (kind == DiskKeys.HEAD || kind == DiskKeys.SCHEMA || kind == DiskKeys.TABLE) {
+            rows.add(row);
+        } else if (kind == DiskKeys.OUTBOX
+                && DiskCommand.decode(row.value()) instanceof DiskCommand.Commit commit
+                && commit.schemaChange() != null) {
+            unsettled.add(commit.schemaChange());
+        }
+    }
+
+    /**
+     * Takes the same rows a second time, and removes those that quote tables' rows in passing. A commit that waits is
+     * settled, as a restore would do. A result that waits is dropped, as are the former tables that name its columns,
+     * since no client follows a backup to its new cluster.
+     */
+    public void finish(StoredRow row, WriteBatch effects) {
+        if (kindOf(row) == DiskKeys.OUTBOX) {
+            settling = settling != null ? settling : loaded();
+            settling.settleStored(row, effects);
+        } else if (kindOf(row) == DiskKeys.OUTCOME || kindOf(row) == DiskKeys.FORMER) {
+            effects.delete(row.key());
+        }
+    }
+
+    private static int kindOf(StoredRow row) {
+        return new ByteSource(row.key(), 1, row.key().length - 1).readByte();
+    }
+
+    public long epoch() {
+        return loaded().epoch();
+    }
+
+    /** With the changes of the commits that are not yet settled. */
+    public Schema schema() {
+        Schema schema = loaded().schema();
+        for (SchemaChange change : unsettled) {
+            schema = change.applyTo(schema);
+        }
+        return schema;
+    }
+
+    private DiskState loaded() {
+        DiskState state = new DiskState();
+        state.load(rows);
+        return state;
+    }
+}

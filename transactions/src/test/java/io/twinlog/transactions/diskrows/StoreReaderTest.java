@@ -1,0 +1,99 @@
+package io.twinlog.transactions.diskrows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.ports.Clock;
+import io.twinlog.ports.Store;
+import io.twinlog.transactions.state.DiskState;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StoreReaderTest {
+    private static final long MILLISECOND = 1_000_000;
+
+    private record Get(List<byte[]> keys, Consumer<List<Optional<byte[]>>> done) {
+        void answer(int value) {
+            done.accept(Collections.nCopies(keys.size(), Optional.of(new byte[] {(byte) value})));
+        }
+    }
+
+    private final Deque<Get> gets = new ArrayDeque<>();
+    private final DiskState state = new DiskState();
+    private long now;
+    private StoreReader reader;
+
+    @BeforeEach
+    @SuppressWarnings("unchecked")
+    void open() {
+        Store store = (Store) Proxy.newProxyInstance(
+                Store.class.getClassLoader(), new Class<?>[] {Store.class}, (_, method, arguments) -> {
+                    assertThat(method.getName()).isEqualTo("getLeading");
+                    gets.add(new Get((List<byte[]>) arguments[0], (Consumer<List<Optional<byte[]>>>) arguments[2]));
+                    return null;
+                });
+        state.load(List.of());
+        reader = new StoreReader(
+                store,
+                state,
+                new Clock() {
+                    @Override
+                    public long nowNanos() {
+                        return now;
+                    }
+
+                    @Override
+                    public long wallMillis() {
+                        return 0;
+                    }
+                },
+                () -> null);
+    }
+
+    private void fetch(Consumer<List<Found>> done) {
+        reader.fetch(List.of(new Wanted(new byte[] {1}, null, 1)), () -> false, done);
+    }
+
+    @Test
+    void aReadThatAReplacedStoreHadIsAskedOfTheNewOne() {
+        List<Found> found = new ArrayList<>();
+        fetch(found::addAll);
+        reader.poll();
+        state.load(List.of());
+        reader.poll();
+
+        gets.removeFirst().answer(1);
+        gets.removeFirst().answer(2);
+
+        assertThat(found).hasSize(1);
+        assertThat(found.getFirst().page().rows().getFirst().value()).containsExactly(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 1_000})
+    void atThreeTimesItsSpeedTheDiskStaysBusyAndTheExpectedWaitComesTrue(long acceptedMs) {
+        List<Long> waits = new ArrayList<>();
+        for (now = 0; now < 3_000 * MILLISECOND; now += MILLISECOND) {
+            long asked = now;
+            for (int i = 0; i < 96 && reader.waitNanos() <= acceptedMs * MILLISECOND; i++) {
+                fetch(_ -> waits.add(now - asked));
+            }
+            reader.poll();
+            gets.removeFirst().answer(1);
+            gets.removeFirst().answer(1);
+        }
+
+        assertThat(waits).hasSizeGreaterThan(95_000);
+        assertThat(Collections.max(waits))
+                .isBetween(acceptedMs * MILLISECOND * 9 / 10, acceptedMs * MILLISECOND * 11 / 10);
+    }
+}

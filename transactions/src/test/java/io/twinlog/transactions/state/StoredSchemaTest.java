@@ -1,0 +1,83 @@
+package io.twinlog.transactions.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.ports.WriteBatch;
+import io.twinlog.protocol.Column;
+import io.twinlog.protocol.ColumnType;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.SchemaEdit;
+import io.twinlog.protocol.Storage;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Version;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class StoredSchemaTest {
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Map<byte[], byte[]> store = new TreeMap<>(Arrays::compareUnsigned);
+
+    @Test
+    void anyMixOfWholeSchemasAndEditsLoadsAgain() {
+        StoredSchema stored = new StoredSchema();
+        boolean lastWasWhole = true;
+        for (int step = 0; step < 400; step++) {
+            boolean whole = random.nextInt(5) == 0;
+            SchemaEdit edit = randomEdit(stored.get());
+            WriteBatch effects = new WriteBatch();
+            stored.apply(
+                    whole ? new SchemaChange.Whole(edit.applyTo(stored.get()), "") : new SchemaChange.Edit(edit, ""),
+                    Version.ZERO,
+                    effects);
+            write(effects);
+
+            assertThat(load()).isEqualTo(stored.get());
+            if (whole) {
+                assertThat(store.values()).containsExactly(stored.get().encode());
+            } else if (!lastWasWhole) {
+                assertThat(effects.changes()).hasSize(2);
+            }
+            lastWasWhole = whole;
+        }
+    }
+
+    private SchemaEdit randomEdit(Schema schema) {
+        boolean drops = !schema.tables().isEmpty() && random.nextInt(3) == 0;
+        TableDefinition definition = new TableDefinition(
+                "t" + schema.nextId(), Storage.DISK, List.of(new Column("id", ColumnType.STRING)), List.of("id"), true);
+        return new SchemaEdit(
+                schema.revision(),
+                schema.revision() + 1,
+                schema.nextId() + 1,
+                drops
+                        ? List.of(schema.tables()
+                                .get(random.nextInt(schema.tables().size()))
+                                .id())
+                        : List.of(),
+                drops ? List.of() : List.of(new Table(schema.nextId(), definition, List.of())));
+    }
+
+    private void write(WriteBatch effects) {
+        for (WriteBatch.Change change : effects.changes()) {
+            if (change instanceof WriteBatch.Put put) {
+                store.put(put.key(), put.value());
+            } else {
+                store.remove(((WriteBatch.Delete) change).key());
+            }
+        }
+    }
+
+    private Schema load() {
+        DiskState state = new DiskState();
+        state.load(store.entrySet().stream()
+                .map(row -> new StoredRow(row.getKey(), row.getValue()))
+                .toList());
+        return state.schema();
+    }
+}
