@@ -106,7 +106,7 @@ A cold call costs about 1.8 reads, so the limited disks allow 25,000 a second. W
 
 | fault | test | measurement |
 | --- | --- | --- |
-| The slow seconds after a kill or a freeze | `RehearsalTest`, `ScenarioTest`, the runner's `lock-manager` group | `failover`, `freeze` |
+| The slow seconds after a kill or a freeze | `StartupWarmupTest`, `ScenarioTest`, the runner's `lock-manager` group | `failover`, `freeze` |
 | A cold successor under mixed commits | `HeirTest` | `failover --disk-rate 150000 --mixed-share 1`: 24,000 and 26,000 a second, and then 24,000, 23,000 and 28,000. One run, which offered so much that calls missed their deadlines throughout |
 | Cold disk tables collapse | `DiskReadsTest` | Above |
 | A slow minority; full links; a pause taken for a narrow link; a copy that never ends | `FlowTest`, `DeliveryTest` | [One controller](one-controller.md) |

@@ -16,4 +16,4 @@
 
 ## A wrong guess
 
-A smaller heap looked harmless. It also made G1's regions smaller, so arrays of 2 MB took whole regions, and `RostersTest`, which measures the heap, failed. The region size is now fixed.
+A smaller heap looked harmless. It also made G1's regions smaller, so arrays of 2 MB took whole regions, and `LeaseRowIndexTest`, which measures the heap, failed. The region size is now fixed.

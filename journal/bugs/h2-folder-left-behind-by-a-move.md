@@ -11,6 +11,6 @@ A second test found that an empty disk at the new path overwrote that evidence. 
 
 At first a copy at a new path was also barred by the counts of folders that had been deleted, so a sample folder opened only once on a machine. It is now checked as after a reboot.
 
-**Tests.** `VouchingTest.foldersThatWereLeftBehindByAMoveAreOld`, `foldersThatAMoveLeftBehindWaitEvenIfTheMovedOnesWereReplaced`, `TallyFileTest.isShownToTheMachinesOtherFolders`.
+**Tests.** `VouchingTest.foldersThatWereLeftBehindByAMoveAreOld`, `foldersThatAMoveLeftBehindWaitEvenIfTheMovedOnesWereReplaced`, `FlushCountFileTest.isShownToTheMachinesOtherFolders`.
 
 **Cost.** Running a copy of a folder on the same machine makes the original an old copy there, until the next reboot.

@@ -6,4 +6,4 @@
 - **Cause.** A seat of 0.5.0 tells no origin, so all such seats on one side counted as one witness. That is cautious about their winning, but lets two witnesses beat any number of them.
 - **Fix.** If any seat in a `Vote` tells no origin, the winner also needs a majority of the seats. The same run now ends in a tie, and `verify --trust` with an old seat repairs both new ones.
 - **Cost.** Two right seats against a wrong seat of 0.5.0 and its two copies now need `--trust` as well.
-- **Test.** `VoteTest`.
+- **Test.** `ChecksumVoteTest`.

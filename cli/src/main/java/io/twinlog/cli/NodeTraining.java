@@ -3,7 +3,7 @@ package io.twinlog.cli;
 import io.twinlog.launcher.LocalSecurity;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
-import io.twinlog.server.warmup.Rehearsal;
+import io.twinlog.server.warmup.StartupWarmup;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -29,7 +29,7 @@ public final class NodeTraining {
             failure.printStackTrace();
             System.exit(1);
         });
-        Rehearsal.warmUp();
+        StartupWarmup.warmUp();
         LocalSecurity security = LocalSecurity.create(Path.of("."));
         List<NodeSpec> nodes = NodeSpec.onLoopback(3);
         String seats =

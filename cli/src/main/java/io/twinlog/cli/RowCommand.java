@@ -8,7 +8,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.Table;
 import io.twinlog.server.json.Input;
-import io.twinlog.server.json.Transactions;
+import io.twinlog.server.json.JsonTransactions;
 import io.twinlog.server.json.ValueJson;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,7 @@ abstract class RowCommand extends ClientCommand {
     final ObjectNode request = JsonNodeFactory.instance.objectNode();
     final ObjectNode step = request.putArray("steps").addObject();
 
-    Transactions.Answered send(Twinlog db, String op, String field, boolean stale) {
+    JsonTransactions.Answered send(Twinlog db, String op, String field, boolean stale) {
         Table table = db.tables().schema().table(tableName);
         step.put("op", op).put("table", tableName);
         setColumns(field, columns, table);
@@ -55,7 +55,7 @@ abstract class RowCommand extends ClientCommand {
         if (stale) {
             request.put("read", "stale");
         }
-        return new Transactions(db, null).runOnce(Input.root(request)).join();
+        return new JsonTransactions(db, null).runOnce(Input.root(request)).join();
     }
 
     private void setColumns(String field, List<String> arguments, Table table) {
@@ -69,7 +69,7 @@ abstract class RowCommand extends ClientCommand {
         }
     }
 
-    int reportWritten(Transactions.Answered answer, @Nullable String old) {
+    int reportWritten(JsonTransactions.Answered answer, @Nullable String old) {
         String written = "written at version " + answer.result().version();
         return report(answer.json(), old == null ? written : written + ", replacing\n" + old);
     }
@@ -93,7 +93,7 @@ abstract class RowCommand extends ClientCommand {
 
         @Override
         int run(Twinlog db) {
-            Transactions.Answered answer = send(db, "get", "key", stale);
+            JsonTransactions.Answered answer = send(db, "get", "key", stale);
             String row = oldRow(answer.result());
             report(answer.json(), row == null ? "no such row" : row);
             return row == null ? ExitCodes.NOT_MET : ExitCodes.OK;
@@ -118,7 +118,7 @@ abstract class RowCommand extends ClientCommand {
         @Override
         int run(Twinlog db) {
             step.put("lease", lease).put("ttlMs", ttlMs);
-            Transactions.Answered answer = send(db, insert ? "insert" : "put", "row", false);
+            JsonTransactions.Answered answer = send(db, insert ? "insert" : "put", "row", false);
             return reportWritten(answer, oldRow(answer.result()));
         }
     }
@@ -140,7 +140,7 @@ abstract class RowCommand extends ClientCommand {
         @Override
         int run(Twinlog db) {
             step.put("ttlMs", ttlMs);
-            Transactions.Answered answer = send(db, upsert ? "upsert" : "update", "set", false);
+            JsonTransactions.Answered answer = send(db, upsert ? "upsert" : "update", "set", false);
             String old = oldRow(answer.result());
             if (old == null && !upsert) {
                 report(answer.json(), "no such row");
@@ -157,7 +157,7 @@ abstract class RowCommand extends ClientCommand {
 
         @Override
         int run(Twinlog db) {
-            Transactions.Answered answer =
+            JsonTransactions.Answered answer =
                     prefix ? send(db, "delete_prefix", "prefix", false) : send(db, "delete", "key", false);
             String when = " at version " + answer.result().version();
             if (answer.result().steps().getFirst() instanceof StepResult.Count deleted) {

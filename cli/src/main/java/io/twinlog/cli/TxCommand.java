@@ -7,7 +7,7 @@ import io.twinlog.client.KeyedCall;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.Limits;
 import io.twinlog.server.json.Json;
-import io.twinlog.server.json.Transactions;
+import io.twinlog.server.json.JsonTransactions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -35,7 +35,7 @@ final class TxCommand extends ClientCommand {
     int run(Twinlog db) throws IOException {
         byte[] request = read(source);
         Json.Output answer =
-                (key == null ? new Transactions(db, null).run(request).join() : runOnce(db, key, request)).json();
+                (key == null ? new JsonTransactions(db, null).run(request).join() : runOnce(db, key, request)).json();
         if (options.json()) {
             print(answer);
         } else {
@@ -47,9 +47,9 @@ final class TxCommand extends ClientCommand {
         return ExitCodes.OK;
     }
 
-    private static Transactions.Answered runOnce(Twinlog db, String key, byte[] request) {
+    private static JsonTransactions.Answered runOnce(Twinlog db, String key, byte[] request) {
         List<KeyedCall> made = new CopyOnWriteArrayList<>();
-        Transactions.Answered answered = new Transactions(db, view -> {
+        JsonTransactions.Answered answered = new JsonTransactions(db, view -> {
                     made.add(view.keyed(key, request));
                     return made.getLast();
                 })

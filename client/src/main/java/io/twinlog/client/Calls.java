@@ -2,7 +2,7 @@ package io.twinlog.client;
 
 import io.twinlog.client.internal.Call;
 import io.twinlog.client.internal.ClientCore;
-import io.twinlog.client.internal.Names;
+import io.twinlog.client.internal.ColumnNames;
 import io.twinlog.client.internal.Statement;
 import io.twinlog.client.internal.Timing;
 import io.twinlog.client.port.Driver;
@@ -226,7 +226,7 @@ record Calls(
         }
 
         @Override
-        protected void done(Reply.Done done, Names names) {
+        protected void done(Reply.Done done, ColumnNames names) {
             Result result = new Result(done, names, statement());
             if (names.isLate() && statement() != null) {
                 LateNames.settle(Calls.this, deadline(), result, named -> answer(named, null));

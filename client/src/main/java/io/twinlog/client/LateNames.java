@@ -1,7 +1,7 @@
 package io.twinlog.client;
 
 import io.twinlog.client.internal.Call;
-import io.twinlog.client.internal.Names;
+import io.twinlog.client.internal.ColumnNames;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.KeptResults;
@@ -16,7 +16,7 @@ final class LateNames {
 
     /** If no node can tell, the result stays as it is, and reading a row whose names are in doubt throws. */
     static void settle(Calls calls, long deadline, Result result, Consumer<Result> then) {
-        Names names = result.names();
+        ColumnNames names = result.names();
         List<Integer> ids = KeptResults.tablesToName(result.steps()).stream()
                 .filter(names::isInDoubt)
                 .toList();

@@ -1,6 +1,6 @@
 package io.twinlog.client;
 
-import io.twinlog.client.internal.Names;
+import io.twinlog.client.internal.ColumnNames;
 import io.twinlog.client.internal.Statement;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Fingerprint;
@@ -24,7 +24,7 @@ public final class Result {
     private static final Comparator<StepResult> BY_STEP = Comparator.comparingInt(StepResult::step);
 
     private final Reply.Done done;
-    private final Names names;
+    private final ColumnNames names;
     /** The program that gave it, if that is known. */
     private final @Nullable Statement statement;
 
@@ -34,15 +34,15 @@ public final class Result {
     /** Decoded on first use. Threads may race to do it, and get equal immutable lists. */
     private @Nullable List<StepResult> steps;
 
-    Result(Reply.Done done, Names names) {
+    Result(Reply.Done done, ColumnNames names) {
         this(done, names, null);
     }
 
-    Result(Reply.Done done, Names names, @Nullable Statement statement) {
+    Result(Reply.Done done, ColumnNames names, @Nullable Statement statement) {
         this(done, names, statement, statement != null && statement.mayWrite());
     }
 
-    private Result(Reply.Done done, Names names, @Nullable Statement statement, boolean ofWrite) {
+    private Result(Reply.Done done, ColumnNames names, @Nullable Statement statement, boolean ofWrite) {
         this.ofWrite = ofWrite;
         this.statement = statement;
         this.done = done;
@@ -50,11 +50,11 @@ public final class Result {
     }
 
     /** The answer that the record of a keyed write has kept. */
-    static Result kept(Reply.Done done, Names names) {
+    static Result kept(Reply.Done done, ColumnNames names) {
         return new Result(done, names, null, true);
     }
 
-    Result with(Names others) {
+    Result with(ColumnNames others) {
         return new Result(done, others, statement, ofWrite);
     }
 
@@ -158,7 +158,7 @@ public final class Result {
         return Scan.Origin.of(names, tableId, index, epoch());
     }
 
-    Names names() {
+    ColumnNames names() {
         return names;
     }
 

@@ -1,6 +1,6 @@
 package io.twinlog.client;
 
-import io.twinlog.client.internal.Names;
+import io.twinlog.client.internal.ColumnNames;
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
@@ -18,12 +18,12 @@ public final class Row {
     private static final int NARROW_COLUMNS = 16;
 
     private final int tableId;
-    private final Names names;
+    private final ColumnNames names;
     private final StoredRow stored;
     /** Decoded on first use. Threads may race to do it, and get equal immutable lists. */
     private @Nullable List<Value> columns;
 
-    Row(int tableId, Names names, StoredRow stored) {
+    Row(int tableId, ColumnNames names, StoredRow stored) {
         this.tableId = tableId;
         this.names = names;
         this.stored = stored;
@@ -46,13 +46,13 @@ public final class Row {
         return names.tableAsServed(tableId);
     }
 
-    Names names() {
+    ColumnNames names() {
         return names;
     }
 
     /** This one, if it has them already. */
     Row withNewestNames() {
-        Names newest = names.newest();
+        ColumnNames newest = names.newest();
         return newest.equals(names) ? this : new Row(tableId, newest, stored);
     }
 

@@ -1,6 +1,6 @@
 package io.twinlog.client;
 
-import io.twinlog.client.internal.Names;
+import io.twinlog.client.internal.ColumnNames;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.HistoryId;
@@ -44,7 +44,7 @@ public record Scan(
      * @param epoch zero if the rows outlive a reset
      */
     public record Origin(String table, @Nullable String index, int tableId, long madeIn, long order, long epoch) {
-        static Origin of(Names names, int tableId, @Nullable String index, long epoch) {
+        static Origin of(ColumnNames names, int tableId, @Nullable String index, long epoch) {
             return of(names.tableAsServed(tableId), names.madeIn(tableId), index, epoch);
         }
 

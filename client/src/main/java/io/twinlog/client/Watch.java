@@ -1,7 +1,7 @@
 package io.twinlog.client;
 
+import io.twinlog.client.internal.ColumnNames;
 import io.twinlog.client.internal.Decoding;
-import io.twinlog.client.internal.Names;
 import io.twinlog.client.internal.Subscription;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
@@ -84,7 +84,7 @@ public final class Watch implements AutoCloseable {
         }
     }
 
-    private WatchEvent decodeOr(WatchEvent gap, Reply.Changes batch, Names names, Decoding shared) {
+    private WatchEvent decodeOr(WatchEvent gap, Reply.Changes batch, ColumnNames names, Decoding shared) {
         try {
             WatchEvent.Changes common =
                     shared.under(names.schema(), WatchEvent.Changes.class, () -> decode(batch, names));
@@ -96,7 +96,7 @@ public final class Watch implements AutoCloseable {
         }
     }
 
-    private WatchEvent.Changes decode(Reply.Changes batch, Names names) {
+    private WatchEvent.Changes decode(Reply.Changes batch, ColumnNames names) {
         List<WatchEvent.Change> changes = new ArrayList<>(batch.changes().size());
         for (Reply.Change change : batch.changes()) {
             changes.add(new WatchEvent.Change(
@@ -108,7 +108,7 @@ public final class Watch implements AutoCloseable {
         return new WatchEvent.Changes(changes, batch.through());
     }
 
-    private static @Nullable Row row(Names names, int tableId, byte[] key, byte @Nullable [] value) {
+    private static @Nullable Row row(ColumnNames names, int tableId, byte[] key, byte @Nullable [] value) {
         return value == null ? null : new Row(tableId, names, new StoredRow(key, value));
     }
 
@@ -123,7 +123,7 @@ public final class Watch implements AutoCloseable {
 
         @Override
         public void onChanges(Reply.Changes batch, Schema schema, Decoding shared, Runnable finished) {
-            Names names = calls.core().catalog().namesOf(schema);
+            ColumnNames names = calls.core().catalog().namesOf(schema);
             WatchEvent gap = new WatchEvent.Gap(batch.through());
             mailbox.execute(() -> {
                 try {

@@ -6,8 +6,8 @@ import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
-import io.twinlog.transactions.admission.Binding;
 import io.twinlog.transactions.admission.ClientConnection;
+import io.twinlog.transactions.admission.SessionBinding;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -110,7 +110,7 @@ final class AdminLimit implements AdminHandler {
         }
 
         @Override
-        public void bind(Binding binding, Reply.Attached answer) {
+        public void bind(SessionBinding binding, Reply.Attached answer) {
             connection.bind(binding, answer);
         }
 

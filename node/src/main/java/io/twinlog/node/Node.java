@@ -32,7 +32,7 @@ public final class Node implements AutoCloseable {
     private final Engine engine;
     private final Integrity integrity;
     private final DiskState disk = new DiskState();
-    private final FrontDesk desk;
+    private final HandshakeHandler loopRequests;
     private final HolderRecord holderRecord;
     private final List<Worker> workers;
     private boolean heir;
@@ -46,8 +46,8 @@ public final class Node implements AutoCloseable {
         engine = new Engine(settings.engine(), ports, threads, cluster, disk, this::onMark);
         integrity = new Integrity(cluster, ports, !settings.cluster().replica(), diskChecksum, engine);
         holderRecord = new HolderRecord(settings.cluster().self(), ports, cluster, engine);
-        desk = new FrontDesk(settings.cluster().self(), cluster, engine);
-        workers = Stream.generate(() -> engine.addWorker(desk))
+        loopRequests = new HandshakeHandler(settings.cluster().self(), cluster, engine);
+        workers = Stream.generate(() -> engine.addWorker(loopRequests))
                 .limit(threads.workers())
                 .toList();
     }
@@ -58,7 +58,7 @@ public final class Node implements AutoCloseable {
 
     /** Whether its settings or the cluster give this node the address. Another node's name may lead here too. */
     public boolean isAt(String address) {
-        return desk.isAt(address);
+        return loopRequests.isAt(address);
     }
 
     public PeerNetwork.Listener peers() {
@@ -96,7 +96,7 @@ public final class Node implements AutoCloseable {
     }
 
     public void onAdmin(AdminHandler handler) {
-        desk.onAdmin(new AdminLimit(handler, clock));
+        loopRequests.onAdmin(new AdminLimit(handler, clock));
     }
 
     /** Whether it is up and caught up in both groups, and has applied the registration of a lock manager. */
@@ -122,7 +122,7 @@ public final class Node implements AutoCloseable {
         wait = Math.min(wait, engine.poll());
         wait = Math.min(wait, cluster.poll());
         wait = Math.min(wait, integrity.poll());
-        desk.announceSeats();
+        loopRequests.announceSeats();
         return Math.max(0, Math.min(wait, engine.endPass()));
     }
 

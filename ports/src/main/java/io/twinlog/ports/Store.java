@@ -98,8 +98,8 @@ public interface Store {
      *
      * @param seat tells apart nodes on one machine that have their data under the same path, as containers may
      */
-    default TallyStore tally(String seat) {
-        return TallyStore.inMemory();
+    default FlushCountStore flushCounter(String seat) {
+        return FlushCountStore.inMemory();
     }
 
     record Page(List<StoredRow> rows, boolean more) {}

@@ -13,9 +13,9 @@ final class Dispatcher {
     private final Member self;
     private final long term;
     private final RaftLog log;
-    private final Host host;
+    private final RaftHost host;
     private final Tuning tuning;
-    private final Collection<Feed> feeds;
+    private final Collection<FollowerPipeline> feeds;
     private final Routes routes;
     private long dispatchedIndex;
     private long seenCommit;
@@ -24,7 +24,7 @@ final class Dispatcher {
     private long stalledSince = NEVER;
 
     /** @param feeds a view that follows the leader's own */
-    Dispatcher(Member self, DurableState state, Host host, Tuning tuning, Collection<Feed> feeds) {
+    Dispatcher(Member self, DurableState state, RaftHost host, Tuning tuning, Collection<FollowerPipeline> feeds) {
         this.self = self;
         this.term = state.term();
         this.log = state.log;
@@ -61,14 +61,14 @@ final class Dispatcher {
         }
         Member heir = successor != null ? successor : firstInLine(now);
         long next = NEVER;
-        for (Feed feed : feeds) {
+        for (FollowerPipeline feed : feeds) {
             long sendAt = feed.isBehind() && !feed.member.equals(heir) ? sendAt(feed, flow) : now;
             if (sendAt > now) {
                 next = Math.min(next, sendAt);
             } else if (flow.rotating()) {
                 feed.sendEntries(relayedBytes, (last, bytes) -> routes.tutorOf(feed, last, bytes, patience, now));
             } else {
-                feed.sendEntries(tuning.appendBytes(), Feed.Tutors.NONE);
+                feed.sendEntries(tuning.appendBytes(), FollowerPipeline.Tutors.NONE);
             }
             next = Math.min(next, feed.repair(patience, stalledSince, now));
         }
@@ -79,7 +79,7 @@ final class Dispatcher {
      * Waking a follower costs more than the bytes do, so those that the majority does not need get fewer and larger
      * appends. If a commit is late they get all at once, and whichever is then ahead takes the place of the one that lags.
      */
-    private long sendAt(Feed feed, Flow flow) {
+    private long sendAt(FollowerPipeline feed, Flow flow) {
         if (flow.batchNanos() == 0 || !log.configurationSettled() || isNeeded(feed)) {
             return Long.MIN_VALUE;
         }
@@ -93,7 +93,7 @@ final class Dispatcher {
         List<Member> voters = log.configuration().voters();
         for (int i = 1, own = voters.indexOf(self); i < voters.size(); i++) {
             Member next = voters.get((own + i) % voters.size());
-            for (Feed feed : feeds) {
+            for (FollowerPipeline feed : feeds) {
                 if (feed.member.equals(next) && now - feed.heardAt() < tuning.silenceNanos()) {
                     return next;
                 }
@@ -103,11 +103,11 @@ final class Dispatcher {
     }
 
     /** Whether it is among the quickest majority, or the next. With no spare, each commit would wait for the slowest. */
-    private boolean isNeeded(Feed feed) {
+    private boolean isNeeded(FollowerPipeline feed) {
         List<Member> voters = log.configuration().voters();
         int ahead = 0;
         boolean earlier = true;
-        for (Feed other : feeds) {
+        for (FollowerPipeline other : feeds) {
             earlier &= other != feed;
             long lead = other.acknowledged() - feed.acknowledged();
             ahead += (lead > 0 || (lead == 0 && earlier)) && voters.contains(other.member) ? 1 : 0;
@@ -117,8 +117,8 @@ final class Dispatcher {
 
     private void spread(List<Entry> entries, long patience, long now) {
         Position previous = log.positionAt(dispatchedIndex);
-        List<Feed> targets = new ArrayList<>(feeds.size());
-        for (Feed feed : feeds) {
+        List<FollowerPipeline> targets = new ArrayList<>(feeds.size());
+        for (FollowerPipeline feed : feeds) {
             if (feed.takesNextAfter(dispatchedIndex)) {
                 targets.add(feed);
             }
@@ -140,10 +140,11 @@ final class Dispatcher {
         }
     }
 
-    private static void noteSent(Routes.Stop stop, List<Feed> relays, Position previous, List<Entry> entries) {
+    private static void noteSent(
+            Routes.Stop stop, List<FollowerPipeline> relays, Position previous, List<Entry> entries) {
         stop.feed().noteSent(previous, entries, relays);
         if (!stop.onward().isEmpty()) {
-            List<Feed> further = new ArrayList<>(relays);
+            List<FollowerPipeline> further = new ArrayList<>(relays);
             further.add(stop.feed());
             stop.onward().forEach(next -> noteSent(next, further, previous, entries));
         }

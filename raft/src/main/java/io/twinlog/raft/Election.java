@@ -28,7 +28,7 @@ final class Election {
     private final Member self;
     private final DurableState state;
     private final RaftLog log;
-    private final Host host;
+    private final RaftHost host;
     private final Tuning tuning;
     private final Set<Member> preVotes = new HashSet<>();
     private final Set<Member> votes = new HashSet<>();
@@ -45,7 +45,7 @@ final class Election {
     /** Our vote is cast but not yet sent, because it is not yet durable. */
     private boolean voteUnsent;
 
-    Election(Member self, DurableState state, Host host, Tuning tuning) {
+    Election(Member self, DurableState state, RaftHost host, Tuning tuning) {
         this.self = self;
         this.state = state;
         this.log = state.log;

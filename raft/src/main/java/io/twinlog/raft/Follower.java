@@ -17,7 +17,7 @@ final class Follower {
     final Relay relay;
     private final DurableState state;
     private final RaftLog log;
-    private final Host host;
+    private final RaftHost host;
     private final Tuning tuning;
 
     /** Relayed appends that came before their predecessors, by the index of the entry before them. */
@@ -42,7 +42,7 @@ final class Follower {
     private boolean replyDue;
     private long doubtedUntil = Long.MIN_VALUE;
 
-    Follower(Member leader, DurableState state, Host host, Tuning tuning) {
+    Follower(Member leader, DurableState state, RaftHost host, Tuning tuning) {
         this.leader = leader;
         this.relay = new Relay(leader, state, host, tuning);
         this.tuning = tuning;

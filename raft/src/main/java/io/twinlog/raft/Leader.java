@@ -19,9 +19,9 @@ final class Leader {
     private final Member self;
     private final DurableState state;
     private final RaftLog log;
-    private final Host host;
+    private final RaftHost host;
     private final Tuning tuning;
-    private final Map<Member, Feed> feeds = new LinkedHashMap<>();
+    private final Map<Member, FollowerPipeline> feeds = new LinkedHashMap<>();
     private final Dispatcher dispatcher;
     private final long firstIndex;
     private long heartbeatAt;
@@ -32,7 +32,7 @@ final class Leader {
     private long handOverUntil;
     private boolean starved;
 
-    Leader(Member self, DurableState state, Host host, Tuning tuning) {
+    Leader(Member self, DurableState state, RaftHost host, Tuning tuning) {
         this.self = self;
         this.state = state;
         this.log = state.log;
@@ -61,7 +61,7 @@ final class Leader {
 
     void feed(Member member) {
         if (!member.equals(self)) {
-            feeds.computeIfAbsent(member, added -> new Feed(self, added, state, host, tuning));
+            feeds.computeIfAbsent(member, added -> new FollowerPipeline(self, added, state, host, tuning));
         }
     }
 
@@ -81,7 +81,7 @@ final class Leader {
     }
 
     List<Progress> progress() {
-        return feeds.values().stream().map(Feed::progress).toList();
+        return feeds.values().stream().map(FollowerPipeline::progress).toList();
     }
 
     boolean changeVoters(List<Member> voters) {
@@ -104,7 +104,7 @@ final class Leader {
     }
 
     void onReply(Member from, Message.Reply reply, long now) {
-        Feed feed = feeds.get(from);
+        FollowerPipeline feed = feeds.get(from);
         if (feed == null || claimsMoreThanWeHold(reply)) {
             return;
         }
@@ -147,9 +147,9 @@ final class Leader {
         return starved && !hasQuorum(feed -> feed.heardAt() > since);
     }
 
-    private boolean hasQuorum(Predicate<Feed> counts) {
+    private boolean hasQuorum(Predicate<FollowerPipeline> counts) {
         return log.configuration().hasQuorum(member -> {
-            Feed feed = feeds.get(member);
+            FollowerPipeline feed = feeds.get(member);
             return feed == null ? member.equals(self) : counts.test(feed);
         });
     }
@@ -175,7 +175,7 @@ final class Leader {
         dispatchAt = dispatcher.dispatch(successor, now);
         boolean commitUnsent = false;
         boolean noticeDue = now >= commitNoticeAt;
-        for (Feed feed : feeds.values()) {
+        for (FollowerPipeline feed : feeds.values()) {
             if (noticeDue && feed.lacksCommit()) {
                 feed.sendCommit();
             }
@@ -187,7 +187,7 @@ final class Leader {
         if (now >= heartbeatAt || heartbeatAt > now + 2 * period) {
             // Whole periods of the clock, so that the groups of one node share their wake-ups.
             heartbeatAt = now - Math.floorMod(now, period) + period;
-            feeds.values().forEach(Feed::heartbeat);
+            feeds.values().forEach(FollowerPipeline::heartbeat);
         }
         continueHandOver(now);
     }
@@ -197,12 +197,12 @@ final class Leader {
     }
 
     void close() {
-        feeds.values().forEach(Feed::close);
+        feeds.values().forEach(FollowerPipeline::close);
     }
 
     /** Saves the remaining voters from waiting for the silence of a leader that is no longer one of them. */
     void nameSuccessor() {
-        feeds.values().forEach(Feed::sendCommit);
+        feeds.values().forEach(FollowerPipeline::sendCommit);
         log.configuration().voters().stream()
                 .max(Comparator.comparingLong(this::acknowledgedBy))
                 .ifPresent(best -> host.send(best, new TakeOver(state.term())));
@@ -221,7 +221,7 @@ final class Leader {
     }
 
     private long acknowledgedBy(Member member) {
-        Feed feed = feeds.get(member);
+        FollowerPipeline feed = feeds.get(member);
         if (feed != null) {
             return feed.acknowledged();
         }

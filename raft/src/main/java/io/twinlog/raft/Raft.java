@@ -24,7 +24,7 @@ public final class Raft {
     private final Member self;
     private final DurableState state;
     private final RaftLog log;
-    private final Host host;
+    private final RaftHost host;
     private final Tuning tuning;
     private final Election election;
     private @Nullable Leader leading;
@@ -37,7 +37,7 @@ public final class Raft {
     private @Nullable String fork;
 
     /** The ballot and the whole log must already be in the storage. */
-    public Raft(Member self, Ballot ballot, RaftLog log, LogStorage storage, Host host, Tuning tuning) {
+    public Raft(Member self, Ballot ballot, RaftLog log, LogStorage storage, RaftHost host, Tuning tuning) {
         this.self = self;
         this.state = new DurableState(ballot, log, storage);
         this.log = log;

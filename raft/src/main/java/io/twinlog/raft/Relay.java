@@ -9,10 +9,10 @@ final class Relay {
     private final Member leader;
     private final RaftLog log;
     private final LogStorage storage;
-    private final Host host;
+    private final RaftHost host;
     private final Tuning tuning;
 
-    Relay(Member leader, DurableState state, Host host, Tuning tuning) {
+    Relay(Member leader, DurableState state, RaftHost host, Tuning tuning) {
         this.leader = leader;
         this.log = state.log;
         this.storage = state.storage;

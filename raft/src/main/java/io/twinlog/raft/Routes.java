@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Routes {
     /** A follower, and those that it passes the append to. */
-    record Stop(Feed feed, List<Stop> onward) {
-        Stop(Feed feed) {
+    record Stop(FollowerPipeline feed, List<Stop> onward) {
+        Stop(FollowerPipeline feed) {
             this(feed, new ArrayList<>(0));
         }
 
@@ -28,34 +28,35 @@ final class Routes {
         }
     }
 
-    private record Turn(Feed relay, long lastIndex, long bytes) {}
+    private record Turn(FollowerPipeline relay, long lastIndex, long bytes) {}
 
     /** On full links every relay is waited for now and then. Charging that in full would make their turns uneven. */
     private static final int WAITING_DISCOUNT = 8;
 
     private final Member leader;
-    private final Host host;
-    private final Collection<Feed> feeds;
+    private final RaftHost host;
+    private final Collection<FollowerPipeline> feeds;
     private final ArrayDeque<Turn> uncommitted = new ArrayDeque<>();
 
     /** A follower that has had no turns for a while starts from here, or it would have all of the next. */
     private long leastCharge;
 
-    Routes(Member leader, Host host, Collection<Feed> feeds) {
+    Routes(Member leader, RaftHost host, Collection<FollowerPipeline> feeds) {
         this.leader = leader;
         this.host = host;
         this.feeds = feeds;
     }
 
     /** Plans the way of one append, which enters each rack once. Returns the followers that the leader itself sends to. */
-    List<Stop> plan(List<Feed> targets, List<Entry> entries, long patience, long now) {
+    List<Stop> plan(List<FollowerPipeline> targets, List<Entry> entries, long patience, long now) {
         long bytes = Entry.sizeInBytes(entries);
         long longestWait = medianWait(targets, now) + patience;
-        Predicate<Feed> fit = relay -> relay.waitNanos(now) <= longestWait && servesMost(relay, targets, now);
+        Predicate<FollowerPipeline> fit =
+                relay -> relay.waitNanos(now) <= longestWait && servesMost(relay, targets, now);
         String ownRack = host.rackOf(leader);
         List<Stop> near = new ArrayList<>();
         Map<String, List<Stop>> otherRacks = new LinkedHashMap<>();
-        for (Feed feed : targets) {
+        for (FollowerPipeline feed : targets) {
             String rack = host.rackOf(feed.member);
             (rack.equals(ownRack) ? near : otherRacks.computeIfAbsent(rack, _ -> new ArrayList<>()))
                     .add(new Stop(feed));
@@ -69,7 +70,7 @@ final class Routes {
 
     /** Appends that are committed together were all waiting for the first. */
     void onCommitted(long commitIndex) {
-        Feed awaited = null;
+        FollowerPipeline awaited = null;
         while (!uncommitted.isEmpty() && uncommitted.getFirst().lastIndex <= commitIndex) {
             Turn turn = uncommitted.removeFirst();
             if (awaited == null) {
@@ -82,22 +83,24 @@ final class Routes {
 
     /** The follower that sends committed entries, up to an index, to one that is behind. Those of its rack come first. */
     @Nullable
-    Feed tutorOf(Feed pupil, long lastIndex, long bytes, long patience, long now) {
-        List<Feed> able = new ArrayList<>();
-        for (Feed feed : feeds) {
+    FollowerPipeline tutorOf(FollowerPipeline pupil, long lastIndex, long bytes, long patience, long now) {
+        List<FollowerPipeline> able = new ArrayList<>();
+        for (FollowerPipeline feed : feeds) {
             if (feed.acknowledged() >= lastIndex && feed.keepsUp(patience, now) && !pupil.avoids(feed, now)) {
                 able.add(feed);
             }
         }
-        Feed near = takeTurn(able, feed -> host.rackOf(feed.member).equals(host.rackOf(pupil.member)), bytes);
+        FollowerPipeline near =
+                takeTurn(able, feed -> host.rackOf(feed.member).equals(host.rackOf(pupil.member)), bytes);
         return near != null ? near : takeTurn(able, _ -> true, bytes);
     }
 
     /** Has one of the stops pass on to the others and to those beyond. Returns that one first, then any that it cannot serve. */
-    private List<Stop> join(List<Stop> stops, List<Stop> beyond, Predicate<Feed> fit, long bytes, long now) {
+    private List<Stop> join(
+            List<Stop> stops, List<Stop> beyond, Predicate<FollowerPipeline> fit, long bytes, long now) {
         List<Stop> all = new ArrayList<>(stops);
         all.addAll(beyond);
-        Feed relay =
+        FollowerPipeline relay =
                 all.size() < 2 ? null : takeTurn(stops.stream().map(Stop::feed).toList(), fit, bytes);
         if (relay == null) {
             return all;
@@ -114,9 +117,10 @@ final class Routes {
         return heads;
     }
 
-    private @Nullable Feed takeTurn(List<Feed> candidates, Predicate<Feed> fit, long bytes) {
-        Feed chosen = null;
-        for (Feed feed : candidates) {
+    private @Nullable FollowerPipeline takeTurn(
+            List<FollowerPipeline> candidates, Predicate<FollowerPipeline> fit, long bytes) {
+        FollowerPipeline chosen = null;
+        for (FollowerPipeline feed : candidates) {
             if ((chosen == null || feed.charge < chosen.charge) && fit.test(feed)) {
                 chosen = feed;
             }
@@ -128,15 +132,15 @@ final class Routes {
         return chosen;
     }
 
-    private static boolean servesMost(Feed relay, List<Feed> targets, long now) {
+    private static boolean servesMost(FollowerPipeline relay, List<FollowerPipeline> targets, long now) {
         int avoiding = 0;
-        for (Feed feed : targets) {
+        for (FollowerPipeline feed : targets) {
             avoiding += feed.avoids(relay, now) ? 1 : 0;
         }
         return 2 * avoiding < targets.size();
     }
 
-    private static long medianWait(List<Feed> targets, long now) {
+    private static long medianWait(List<FollowerPipeline> targets, long now) {
         long[] waits = new long[targets.size()];
         Arrays.setAll(waits, i -> targets.get(i).waitNanos(now));
         Arrays.sort(waits);

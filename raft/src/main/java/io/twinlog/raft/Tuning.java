@@ -17,7 +17,7 @@ public record Tuning(
         int appendBytes,
         int inFlightBytes) {
     /** Between the heartbeats that this member sends while it leads. */
-    long sentHeartbeatNanos(Host host) {
+    long sentHeartbeatNanos(RaftHost host) {
         return Math.min(heartbeatNanos, host.longestHeartbeatNanos());
     }
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** One member, in a group where some storage has forgotten votes or entries. It has dropped 10 entries and holds 2. */
-class ForgettingTest implements Host {
+class ForgettingTest implements RaftHost {
     private static final Member SELF = new Member("a", 1);
     private static final Member B = new Member("b", 2);
     private static final Member C = new Member("c", 3);

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** One member of a {@link TestGroup}, with a disk that loses its outstanding write in a crash. */
-final class TestMember implements Host, LogStorage {
+final class TestMember implements RaftHost, LogStorage {
     final Member id;
     Raft raft;
     boolean running;

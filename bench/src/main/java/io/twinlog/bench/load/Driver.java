@@ -26,7 +26,7 @@ public final class Driver implements AutoCloseable {
     private final Duration deadline;
     private final LoadOptions options;
     private final List<Lane> lanes;
-    private final Crew crew;
+    private final LaneThreads crew;
     private volatile boolean stopping;
 
     /** What the store last did flat out, in calls a second. */
@@ -46,7 +46,7 @@ public final class Driver implements AutoCloseable {
                             number, share, options, share.isBeside() ? besideGaps : mainGaps, failures, wrongAnswers);
                 })
                 .toList();
-        crew = new Crew(lanes);
+        crew = new LaneThreads(lanes);
     }
 
     /** Every call that never succeeded, in any run or outside one. */
@@ -88,15 +88,15 @@ public final class Driver implements AutoCloseable {
     }
 
     /** The same, but cut short as soon as the main stream's total so far is hopeless. */
-    Figures run(double rate, Duration length, Consumer<Figures> eachSecond, Predicate<Tally> hopeless) {
+    Figures run(double rate, Duration length, Consumer<Figures> eachSecond, Predicate<RunCounts> hopeless) {
         long start = System.nanoTime();
         long end = start + length.toNanos();
         mainGaps.start(start);
         besideGaps.start(start);
         crew.expect(rate);
         lanes.forEach(lane -> lane.begin(rate, start, length.toNanos(), flatOutWindow()));
-        Tally main = new Tally();
-        Tally beside = new Tally();
+        RunCounts main = new RunCounts();
+        RunCounts beside = new RunCounts();
         long secondStart = start;
         // The main stream is measured until its own last answer, even if a slow disk keeps the other open.
         long mainEnd = start;
@@ -113,8 +113,8 @@ public final class Driver implements AutoCloseable {
                 done = mainDone && lanes.stream().allMatch(Lane::isDone);
             }
             if (done || (now - secondStart >= SECOND_NANOS && Math.abs(end - now) > SECOND_NANOS / 10)) {
-                Tally mainSecond = gather(false, mainGaps, secondStart, mainEnd);
-                Tally besideSecond = gather(true, besideGaps, secondStart, now);
+                RunCounts mainSecond = gather(false, mainGaps, secondStart, mainEnd);
+                RunCounts besideSecond = gather(true, besideGaps, secondStart, now);
                 main.add(mainSecond);
                 beside.add(besideSecond);
                 if (mainSecond.nanos > 0) {
@@ -141,8 +141,8 @@ public final class Driver implements AutoCloseable {
         return options.peakInFlightAt(peakRate) / (options.oneKey ? 1 : options.lanes());
     }
 
-    private Tally gather(boolean beside, GapMeter gaps, long from, long now) {
-        Tally sum = new Tally();
+    private RunCounts gather(boolean beside, GapMeter gaps, long from, long now) {
+        RunCounts sum = new RunCounts();
         sum.nanos = Math.max(0, now - from);
         for (Lane lane : lanes) {
             if (lane.isBeside() == beside) {

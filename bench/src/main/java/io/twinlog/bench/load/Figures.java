@@ -27,9 +27,9 @@ public record Figures(
         double besideP99Ms,
         double besideMaxGapMs) {
 
-    public static final Figures NONE = of(0, new Tally(), new Tally());
+    public static final Figures NONE = of(0, new RunCounts(), new RunCounts());
 
-    static Figures of(double rate, Tally main, Tally beside) {
+    static Figures of(double rate, RunCounts main, RunCounts beside) {
         return new Figures(
                 rate,
                 main.seconds(),

@@ -39,10 +39,10 @@ final class Lane {
     private final long deadlineNanos;
     private final long retryPauseNanos;
     private final int number;
-    private final Mailroom mailroom = new Mailroom();
+    private final CallQueues mailroom = new CallQueues();
     private final Queue<Call> retries = new PriorityQueue<>((a, b) -> Long.signum(a.retryNanos - b.retryNanos));
     private final List<Call> finished = new ArrayList<>();
-    private final Tally tally = new Tally();
+    private final RunCounts tally = new RunCounts();
     private final Map<ErrorCode, String> refusals = new EnumMap<>(ErrorCode.class);
 
     private int window;
@@ -127,7 +127,7 @@ final class Lane {
         all.putAll(refusals);
     }
 
-    synchronized void moveTallyTo(Tally sum) {
+    synchronized void moveTallyTo(RunCounts sum) {
         sum.add(tally);
         tally.clear();
     }
@@ -239,7 +239,7 @@ final class Lane {
 
     private Call open(Call call, boolean timed, long scheduled) {
         call.lane = this;
-        call.tray = Mailroom.trayOf(call);
+        call.tray = CallQueues.trayOf(call);
         call.timed = timed;
         call.scheduledNanos = scheduled;
         return call;

@@ -59,7 +59,7 @@ public final class UpkeepBenchmark implements Callable<Integer> {
     public Integer call() {
         try (MemoryStore store = new MemoryStore(random.nextLong());
                 TableAccess access = store.newAccess(TableAccess.Mode.LATCHING)) {
-            store.keepRosters(store.createOrdered());
+            store.keepLeaseRows(store.createOrdered());
             MemoryTable table = ordered ? store.createOrdered() : store.createHashed();
             MemoryTable counted =
                     indexed ? store.createIndex(table, UpkeepBenchmark::appendGroup, Limits.KEY_BYTES) : table;

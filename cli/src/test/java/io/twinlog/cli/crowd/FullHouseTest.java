@@ -10,7 +10,7 @@ import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.runtime.MemoryBudget;
-import io.twinlog.transactions.admission.Budget;
+import io.twinlog.transactions.admission.HeapBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -55,7 +55,7 @@ class FullHouseTest {
                 attachClients(guests);
 
                 long pools = Objects.requireNonNull(venue.status(0).memory().callers()).values().stream()
-                        .mapToLong(Budget.Use::limitBytes)
+                        .mapToLong(HeapBudget.Use::limitBytes)
                         .sum();
                 long live = liveHeapBytes(venue);
                 System.out.println("Live heap with empty pools, MiB: " + (live >> 20));

@@ -93,7 +93,7 @@ public abstract class Call extends Flight {
     }
 
     /** Exactly one of this and {@link #failed} is called, on the event thread. Neither may throw. */
-    protected abstract void done(Reply.Done done, Names names);
+    protected abstract void done(Reply.Done done, ColumnNames names);
 
     protected abstract void failed(Reply.Failed failed);
 
@@ -203,7 +203,7 @@ public abstract class Call extends Flight {
     }
 
     /** @param served the schema that came before the answer */
-    final Names namesOf(Reply.Done done, Schema served, Catalog catalog) {
+    final ColumnNames namesOf(Reply.Done done, Schema served, Catalog catalog) {
         if (command instanceof Command.Local && !(command instanceof Command.Read read && !read.stale())) {
             return catalog.namesOf(takesLaterNames(served) ? sentUnder : served, served);
         }
@@ -212,7 +212,7 @@ public abstract class Call extends Flight {
         boolean isLate = served.identities().hasRevisions()
                 ? served.identities().lastChange().compareTo(version) > 0
                 : resent && served.revision() > sentUnder.revision();
-        Names names = catalog.namesOf(served);
+        ColumnNames names = catalog.namesOf(served);
         return isLate ? names.ofLateAnswer(version, sentUnder) : names;
     }
 

@@ -65,14 +65,14 @@ public final class Catalog {
     }
 
     /** Names the columns of rows that were made under this schema. */
-    public Names namesOf(Schema schema) {
+    public ColumnNames namesOf(Schema schema) {
         return namesOf(schema, schema);
     }
 
     /** Gives the rows of one schema the names of a later one of the same history. */
-    Names namesOf(Schema later, Schema served) {
+    ColumnNames namesOf(Schema later, Schema served) {
         KnownTables known = current;
         boolean isOther = served.history().differsFrom(known.newest().schema().history());
-        return new Names(isOther ? new KnownTables(later, 0) : known, later, served);
+        return new ColumnNames(isOther ? new KnownTables(later, 0) : known, later, served);
     }
 }

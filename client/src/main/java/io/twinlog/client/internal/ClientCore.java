@@ -30,11 +30,11 @@ public final class ClientCore {
     private final Timing timing;
     private final boolean retryRefusals;
     private final Catalog catalog;
-    private final Nodes nodes;
-    private final Locator locator;
-    private final Session session;
+    private final NodeDirectory nodes;
+    private final LeaderLocator locator;
+    private final LeaderSession session;
     private final LocalCalls localCalls;
-    private final Watches watches;
+    private final WatchRouter watches;
     private final OpenTransactions transactions;
     private final Alarm ticker;
     private final Alarm retryAlarm;
@@ -54,12 +54,15 @@ public final class ClientCore {
         this.retryRefusals = settings.retryRefusals();
         catalog = settings.holdings().catalog();
         timing = new Timing(driver);
-        nodes = new Nodes(driver, timing, settings, new Replies());
-        locator = new Locator(
-                nodes, timing, driver.allowsStandby() ? new Standby(nodes, timing) : null, driver.randomLong() | 1);
-        session = new Session(timing, locator, catalog, this::nextSequence, this::onRefused);
+        nodes = new NodeDirectory(driver, timing, settings, new Replies());
+        locator = new LeaderLocator(
+                nodes,
+                timing,
+                driver.allowsStandby() ? new StandbyConnections(nodes, timing) : null,
+                driver.randomLong() | 1);
+        session = new LeaderSession(timing, locator, catalog, this::nextSequence, this::onRefused);
         localCalls = new LocalCalls(timing, nodes, locator, catalog, this::nextSequence, session, this::onRefused);
-        watches = new Watches(
+        watches = new WatchRouter(
                 timing,
                 nodes,
                 locator,
@@ -84,7 +87,7 @@ public final class ClientCore {
         return transactions;
     }
 
-    public Watches watches() {
+    public WatchRouter watches() {
         return watches;
     }
 
@@ -290,7 +293,7 @@ public final class ClientCore {
         watches.endAll(CLOSURE);
         transactions.close();
         localCalls.abandon(call -> true, CLOSED);
-        Session.take(backingOff, call -> true).forEach(call -> call.abandon(false, CLOSED));
+        LeaderSession.take(backingOff, call -> true).forEach(call -> call.abandon(false, CLOSED));
         session.abandon(call -> true, CLOSED);
         session.confirm();
         for (Connection connection : nodes.connections()) {

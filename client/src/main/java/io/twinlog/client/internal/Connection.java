@@ -30,7 +30,7 @@ final class Connection implements Link.Listener {
         void onBroken(Connection connection, String reason);
     }
 
-    final Node node;
+    final KnownNode node;
     final long openedAt;
     /** The latest attach sent here. An answer to an earlier one is out of date. */
     long attachAttempt;
@@ -79,7 +79,7 @@ final class Connection implements Link.Listener {
     private boolean pingUnanswered = true;
     private long leastRoundTrip = Timing.NEVER;
 
-    Connection(Node node, Driver driver, Timing timing, Request.Hello hello, Listener listener) {
+    Connection(KnownNode node, Driver driver, Timing timing, Request.Hello hello, Listener listener) {
         this.node = node;
         this.timing = timing;
         this.listener = listener;

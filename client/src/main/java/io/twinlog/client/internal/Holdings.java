@@ -1,7 +1,7 @@
 package io.twinlog.client.internal;
 
 /** What a client keeps in memory beside its calls. The clients that a node runs for its HTTP callers share one. */
-public record Holdings(Catalog catalog, ChangeRoom changes) {
+public record Holdings(Catalog catalog, ChangeQuota changes) {
     /** Definitions of dropped tables are kept up to this many columns in all, which takes a few megabytes. */
     private static final long DROPPED_COLUMNS = 32_768;
 

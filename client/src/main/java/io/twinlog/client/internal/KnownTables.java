@@ -18,11 +18,11 @@ final class KnownTables {
     private final Queue<Table> dropped = new ArrayDeque<>();
     private final long mostDroppedColumns;
     private long droppedColumns;
-    private volatile Names newest;
+    private volatile ColumnNames newest;
 
     KnownTables(Schema first, long mostDroppedColumns) {
         this.mostDroppedColumns = mostDroppedColumns;
-        this.newest = new Names(this, first, first);
+        this.newest = new ColumnNames(this, first, first);
     }
 
     /** One thread at a time may call this. */
@@ -36,7 +36,7 @@ final class KnownTables {
                         .filter(table -> later.withId(table.id()) == null && !droppedById.containsKey(table.id()))
                         .forEach(this::keepDropped);
         if (isNewer) {
-            newest = new Names(this, schema, schema);
+            newest = new ColumnNames(this, schema, schema);
         }
     }
 
@@ -51,7 +51,7 @@ final class KnownTables {
         }
     }
 
-    Names newest() {
+    ColumnNames newest() {
         return newest;
     }
 

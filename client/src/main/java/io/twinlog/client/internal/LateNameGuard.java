@@ -27,16 +27,17 @@ final class LateNameGuard {
             String now = table.columnAt(slot).name();
             if (!name.equals(now) && !now.equals(Table.TTL)) {
                 if (names.contains(name)) {
-                    throw Names.unreadable("the name " + name + " passed to another column while the answer was lost");
+                    throw ColumnNames.unreadable(
+                            "the name " + name + " passed to another column while the answer was lost");
                 }
                 changed += table.isDropped(slot) ? 0 : 1;
             }
         }
         // What an added column was first called is not known, so a later change may have passed that name on.
         if (changed > 1 && table.slotCount() > before.slotCount() && last.revision() - first.revision() > 1) {
-            throw Names.unreadable("their columns changed more than once while the answer was lost");
+            throw ColumnNames.unreadable("their columns changed more than once while the answer was lost");
         } else if (mayHaveChangedTwice(table.id(), first, last)) {
-            throw Names.unreadable("a name may have passed to another column and back while the answer was lost");
+            throw ColumnNames.unreadable("a name may have passed to another column and back while the answer was lost");
         }
     }
 

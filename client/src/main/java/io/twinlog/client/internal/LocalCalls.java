@@ -13,21 +13,21 @@ import org.jspecify.annotations.Nullable;
 /** The calls that any node can answer: reads, and an operator's requests. */
 final class LocalCalls {
     private final Timing timing;
-    private final Nodes nodes;
-    private final Locator locator;
+    private final NodeDirectory nodes;
+    private final LeaderLocator locator;
     private final Catalog catalog;
     private final LongSupplier sequences;
-    private final Session session;
+    private final LeaderSession session;
     private final BiConsumer<Call, Reply.Failed> onRefused;
     private final SentCalls inFlight = new SentCalls();
 
     LocalCalls(
             Timing timing,
-            Nodes nodes,
-            Locator locator,
+            NodeDirectory nodes,
+            LeaderLocator locator,
             Catalog catalog,
             LongSupplier sequences,
-            Session session,
+            LeaderSession session,
             BiConsumer<Call, Reply.Failed> onRefused) {
         this.timing = timing;
         this.nodes = nodes;
@@ -59,7 +59,7 @@ final class LocalCalls {
                     rejection != null
                             ? new Reply.Failed(0, 0, rejection.code(), rejection.message())
                             : unavailable("no node is answering" + nodes.problems()));
-        } else if (connection.localCalls >= Session.MOST_CALLS) {
+        } else if (connection.localCalls >= LeaderSession.MOST_CALLS) {
             onRefused.accept(call, new Reply.Failed(0, 0, ErrorCode.OVERLOADED, "too many reads are in flight"));
         } else {
             call.sequence = sequences.getAsLong();

@@ -41,7 +41,7 @@ public final class OpenTransactions {
             new Reply.Failed(0, 0, ErrorCode.TIMED_OUT, "the transaction's function did not finish in time");
 
     /** One transaction, through all its attempts. */
-    public abstract static class Ticket extends Window.Slot {
+    public abstract static class Ticket extends ConcurrencyLimit.Slot {
         private long tripNanos;
 
         protected Ticket(Call.Terms terms) {
@@ -61,7 +61,7 @@ public final class OpenTransactions {
     private final Driver driver;
     private final Timing timing;
     private final Alarm alarm;
-    private final Window window = new Window(FIRST_SIZE, PARTS_OF_TIMEOUT);
+    private final ConcurrencyLimit window = new ConcurrencyLimit(FIRST_SIZE, PARTS_OF_TIMEOUT);
     private final LoadShedder shedder = new LoadShedder();
     private final Deque<Ticket> waiting = new ArrayDeque<>();
 

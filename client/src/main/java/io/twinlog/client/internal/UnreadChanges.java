@@ -4,7 +4,7 @@ import io.twinlog.protocol.Reply;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the changes that a client's listeners have yet to finish with. One batch fits when there is no other. */
-final class UnreadChanges implements ChangeRoom {
+final class UnreadChanges implements ChangeQuota {
     private static final long WATCH_BYTES = 16 << 20;
     private static final long CLIENT_BYTES = 64 << 20;
     /** Past this nothing queues behind a busy listener, so that a few stalled ones cannot take the whole of the room. */

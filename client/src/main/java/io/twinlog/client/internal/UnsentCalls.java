@@ -74,8 +74,8 @@ final class UnsentCalls {
         if (ration == null) {
             ration = new Ration();
             Predicate<Call> alike = call -> call.place > 0 && call.kind().equals(like.kind());
-            ration.refused.addAll(Session.take(ahead, alike));
-            ration.fresh.addAll(Session.take(fresh, alike));
+            ration.refused.addAll(LeaderSession.take(ahead, alike));
+            ration.fresh.addAll(LeaderSession.take(fresh, alike));
             rations.put(like.kind(), ration);
         }
         ration.calls = Math.min(ration.calls, PLENTY);
@@ -130,11 +130,11 @@ final class UnsentCalls {
     }
 
     List<Call> take(Predicate<Call> which) {
-        List<Call> taken = Session.take(ahead, which);
-        taken.addAll(Session.take(fresh, which));
+        List<Call> taken = LeaderSession.take(ahead, which);
+        taken.addAll(LeaderSession.take(fresh, which));
         for (Ration ration : rations.values()) {
-            taken.addAll(Session.take(ration.refused, which));
-            taken.addAll(Session.take(ration.fresh, which));
+            taken.addAll(LeaderSession.take(ration.refused, which));
+            taken.addAll(LeaderSession.take(ration.fresh, which));
         }
         size -= taken.size();
         return taken;

@@ -15,14 +15,14 @@ final class WatchPlacement {
     private static final long SETTLED = 10_000 * Timing.MS;
 
     private final Timing timing;
-    private final Nodes nodes;
-    private final Locator locator;
+    private final NodeDirectory nodes;
+    private final LeaderLocator locator;
 
     private long moveAt = Timing.NEVER;
     private long triedAt;
     private int tries;
 
-    WatchPlacement(Timing timing, Nodes nodes, Locator locator) {
+    WatchPlacement(Timing timing, NodeDirectory nodes, LeaderLocator locator) {
         this.timing = timing;
         this.nodes = nodes;
         this.locator = locator;

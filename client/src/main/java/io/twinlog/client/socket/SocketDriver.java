@@ -34,7 +34,7 @@ public final class SocketDriver implements Driver {
     private final EventLoop loop = shared.loop;
     // Callers go straight to these, since the loop's own fields are in another core's cache.
     private final TaskQueue tasks = loop.tasks;
-    private final Doorbell bell = loop.bell;
+    private final SelectorWakeup bell = loop.bell;
     private final @Nullable SSLContext tls;
     /** A client's id comes from here, and two clients with one id would get each other's answers. */
     private final Random random = new SecureRandom();

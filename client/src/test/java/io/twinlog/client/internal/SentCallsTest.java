@@ -13,7 +13,7 @@ class SentCallsTest {
     private static Call numbered(long sequence) {
         Call call = new Call(new Command.ReadSchema(), null, false, new Call.Terms(0, 0, 0, null, Call.Terms.ALWAYS)) {
             @Override
-            protected void done(Reply.Done done, Names names) {}
+            protected void done(Reply.Done done, ColumnNames names) {}
 
             @Override
             protected void failed(Reply.Failed failed) {}

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 /** Calls with a timeout of 300 ms, whose flights should take 75. Clients take turns, so some flights are lucky. */
 class WindowGrowthTest {
-    private final Window window = new Window(64, 4);
+    private final ConcurrencyLimit window = new ConcurrencyLimit(64, 4);
     private long now;
 
     @Test
@@ -32,9 +32,10 @@ class WindowGrowthTest {
 
     /** Fills the window, answers all after this time, and returns how many that were. */
     private int round(int millis) {
-        List<Window.Slot> calls = new ArrayList<>();
+        List<ConcurrencyLimit.Slot> calls = new ArrayList<>();
         while (window.hasRoom(calls.size())) {
-            Window.Slot call = new Window.Slot(new Call.Terms(now + 300 * MS, 300 * MS, 0, null, Call.Terms.ALWAYS));
+            ConcurrencyLimit.Slot call =
+                    new ConcurrencyLimit.Slot(new Call.Terms(now + 300 * MS, 300 * MS, 0, null, Call.Terms.ALWAYS));
             window.onSent(call, calls.size(), now);
             calls.add(call);
         }

@@ -1,12 +1,12 @@
 package io.twinlog.cluster.disklog;
 
 import io.twinlog.cluster.Seat;
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.Peers;
 import io.twinlog.cluster.messages.Boots;
+import io.twinlog.cluster.messages.ClusterConfig;
 import io.twinlog.cluster.messages.DiskReport;
-import io.twinlog.cluster.messages.Roster;
 import io.twinlog.cluster.messages.Sighting;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
@@ -29,11 +29,12 @@ final class BootCheck {
      */
     final boolean amongStrangers;
 
-    private final Context context;
+    private final ClusterContext context;
     private final Peers peers;
     private final Boots boots;
 
-    BootCheck(Context context, Peers peers, Identity booted, Configuration voters, List<Sighting> sightings) {
+    BootCheck(
+            ClusterContext context, Peers peers, DiskIdentity booted, Configuration voters, List<Sighting> sightings) {
         this.context = context;
         this.peers = peers;
         this.disk = new Member(context.name(), booted.diskId());
@@ -41,14 +42,14 @@ final class BootCheck {
         this.begunAt = context.now();
         List<String> known = Stream.of(
                         peers.seatsAndForeseen().stream(),
-                        Objects.requireNonNull(booted.charter()).seats().stream()
+                        Objects.requireNonNull(booted.bootstrapConfig()).seats().stream()
                                 .map(Seat::name),
                         voters.members().stream().map(Member::seat),
                         sightings.stream().map(seen -> seen.disk().seat()))
                 .flatMap(seats -> seats)
                 .toList();
-        this.amongStrangers =
-                voters.contains(disk) && !Roster.first(context.settings.seats()).hasMajority(known::contains);
+        this.amongStrangers = voters.contains(disk)
+                && !ClusterConfig.first(context.settings.seats()).hasMajority(known::contains);
     }
 
     /** Why the disk must be an old copy, or null. A node that was out of reach at the start may tell much later. */
@@ -101,7 +102,7 @@ final class BootCheck {
                 .map(peer -> peer.report().disk().configuration())
                 .filter(voters -> !voters.contains(disk))
                 .flatMap(voters -> voters.voters().stream())
-                .anyMatch(voter -> voter.seat().equals(disk.seat()) && !voter.equals(Roster.dead(disk.seat())));
+                .anyMatch(voter -> voter.seat().equals(disk.seat()) && !voter.equals(ClusterConfig.dead(disk.seat())));
     }
 
     private boolean remembersVerdict(Peer peer) {
@@ -149,7 +150,7 @@ final class BootCheck {
     private boolean mayBeSought(Configuration voters) {
         return boots.count() > 1
                 && voters.hasQuorum(disk::equals)
-                && context.now() - context.startedAt < context.pace.patience();
+                && context.now() - context.startedAt < context.intervals.patience();
     }
 
     /**
@@ -159,9 +160,9 @@ final class BootCheck {
     private boolean awaited(Peer peer) {
         long waited = context.now() - begunAt;
         if (!peer.inTouch()) {
-            return !peer.refusing() && waited < context.pace.silence();
+            return !peer.refusing() && waited < context.intervals.silence();
         }
-        return peer.report().disk().diskId() == 0 && waited < OPENING_PATIENCES * context.pace.patience();
+        return peer.report().disk().diskId() == 0 && waited < OPENING_PATIENCES * context.intervals.patience();
     }
 
     boolean isFlushedBy(Peer peer) {

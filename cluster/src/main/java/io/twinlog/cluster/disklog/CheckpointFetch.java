@@ -1,6 +1,6 @@
 package io.twinlog.cluster.disklog;
 
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.messages.PeerMessage.CheckpointPart;
 import io.twinlog.cluster.messages.PeerMessage.CheckpointPull;
@@ -22,7 +22,7 @@ final class CheckpointFetch {
     static final int PARTS_AHEAD = 4;
     private static final int MAX_REPEATS = 10;
 
-    private final Context context;
+    private final ClusterContext context;
     private final Peer source;
     private final long atLeast;
     private final long id;
@@ -44,14 +44,18 @@ final class CheckpointFetch {
     private @Nullable ResumePoint point;
 
     CheckpointFetch(
-            Context context, Peer source, long atLeast, Store.Installation installation, @Nullable ResumePoint point) {
+            ClusterContext context,
+            Peer source,
+            long atLeast,
+            Store.Installation installation,
+            @Nullable ResumePoint point) {
         this.point = point;
         this.context = context;
         this.source = source;
         this.atLeast = atLeast;
         this.id = context.newId();
         this.installation = installation;
-        this.repeatAt = context.now() + context.pace.patience();
+        this.repeatAt = context.now() + context.intervals.patience();
         Coverage.DISK_COPY_BEGUN.mark();
         LOG.info("Fetching {} from {}", point == null ? "the disk tables" : "the rest of the disk tables", source.seat);
     }
@@ -107,7 +111,7 @@ final class CheckpointFetch {
             }
             handedOver++;
             repeats = 0;
-            repeatAt = context.now() + context.pace.patience();
+            repeatAt = context.now() + context.intervals.patience();
             long nanos = next.length * 1_000_000_000L / context.settings.sizes().checkpointBytesPerSecond();
             throttledUntil = Math.max(throttledUntil, context.now() - nanos) + nanos;
             bytes += next.length;
@@ -130,7 +134,7 @@ final class CheckpointFetch {
         if (now >= repeatAt) {
             repeats += asked > handedOver ? 1 : 0;
             asked = handedOver;
-            repeatAt = now + context.pace.patience();
+            repeatAt = now + context.intervals.patience();
         }
         if (now < throttledUntil) {
             return throttledUntil;

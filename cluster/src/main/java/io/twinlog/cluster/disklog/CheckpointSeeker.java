@@ -1,7 +1,7 @@
 package io.twinlog.cluster.disklog;
 
 import io.twinlog.cluster.DiskMachine;
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.Peers;
 import io.twinlog.cluster.messages.DiskPhase;
@@ -30,7 +30,7 @@ final class CheckpointSeeker {
     /** A source may only be behind or busy. After this many refusals the copy starts again from its first byte. */
     private static final int MOST_REFUSALS = 5;
 
-    private final Context context;
+    private final ClusterContext context;
     private final DiskMachine machine;
     private final Peers peers;
 
@@ -51,7 +51,7 @@ final class CheckpointSeeker {
 
     private int refusals;
 
-    CheckpointSeeker(Context context, Peers peers, DiskMachine machine) {
+    CheckpointSeeker(ClusterContext context, Peers peers, DiskMachine machine) {
         this.machine = machine;
         this.context = context;
         this.peers = peers;
@@ -70,7 +70,7 @@ final class CheckpointSeeker {
             LOG.debug("A checkpoint's source failed");
             suspects.add(fetch.source());
             keepRemains(fetch);
-            tryAgainAt = context.now() + context.pace.heartbeat();
+            tryAgainAt = context.now() + context.intervals.heartbeat();
             // No source may be ahead of us, and none can get ahead if the majority needs us.
             raft.abandonCopy();
         }
@@ -88,7 +88,7 @@ final class CheckpointSeeker {
                     peer -> peer.standing().diskCaughtUp() && !peer.standing().leadsDisk());
             if (chosen == null) {
                 suspects.clear();
-                tryAgainAt = context.now() + context.pace.urgent();
+                tryAgainAt = context.now() + context.intervals.urgent();
                 return tryAgainAt;
             }
             source = chosen.seat;

@@ -1,6 +1,6 @@
 package io.twinlog.cluster.disklog;
 
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.messages.PeerMessage.CheckpointPart;
 import io.twinlog.cluster.messages.PeerMessage.CheckpointPull;
 import io.twinlog.ports.Lane;
@@ -32,10 +32,10 @@ final class CheckpointSource {
         }
     }
 
-    private final Context context;
+    private final ClusterContext context;
     private final Map<Long, Lent> lent = new LinkedHashMap<>();
 
-    CheckpointSource(Context context) {
+    CheckpointSource(ClusterContext context) {
         this.context = context;
     }
 
@@ -56,7 +56,7 @@ final class CheckpointSource {
     }
 
     void releaseIdle() {
-        release(loan -> context.now() - loan.askedAt > IDLE_PATIENCES * context.pace.patience());
+        release(loan -> context.now() - loan.askedAt > IDLE_PATIENCES * context.intervals.patience());
     }
 
     void releaseAll() {

@@ -1,8 +1,8 @@
 package io.twinlog.cluster.disklog;
 
-import io.twinlog.cluster.messages.Charter;
+import io.twinlog.cluster.messages.BootstrapConfig;
+import io.twinlog.cluster.messages.ClusterConfig;
 import io.twinlog.cluster.messages.Lineage;
-import io.twinlog.cluster.messages.Roster;
 import io.twinlog.cluster.messages.Sighting;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.raft.Ballot;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param suspectBoot see {@link LogKeys#SUSPECT}; zero if there is none
  */
 record DiskImage(
-        @Nullable Identity identity,
+        @Nullable DiskIdentity identity,
         int restoredLevel,
         long epochAbove,
         Ballot ballot,
@@ -50,24 +50,24 @@ record DiskImage(
         return ((header == null ? 0 : header.clusterId()) + 2 * applied.index()) | 1;
     }
 
-    RaftLog log(Charter charter) {
-        return new RaftLog(applied.position(), headerFor(charter).configuration(), entries(), commitIndex);
+    RaftLog log(BootstrapConfig bootstrapConfig) {
+        return new RaftLog(applied.position(), headerFor(bootstrapConfig).configuration(), entries(), commitIndex);
     }
 
-    Lineage lineage(Charter charter) {
-        return DiskTables.lineage(headerFor(charter).lineage(applied.position()), log(charter));
+    Lineage lineage(BootstrapConfig bootstrapConfig) {
+        return DiskTables.lineage(headerFor(bootstrapConfig).lineage(applied.position()), log(bootstrapConfig));
     }
 
     /**
      * The header that is stored with the tables. Empty or restored tables have none of this cluster, and get a new one.
      */
-    DiskTables.Header headerFor(Charter charter) {
-        return header != null && header.clusterId() == charter.clusterId()
+    DiskTables.Header headerFor(BootstrapConfig bootstrapConfig) {
+        return header != null && header.clusterId() == bootstrapConfig.clusterId()
                 ? header
                 : new DiskTables.Header(
-                        charter.clusterId(),
-                        Configuration.of(charter.founders()),
-                        Roster.first(charter.seats()),
+                        bootstrapConfig.clusterId(),
+                        Configuration.of(bootstrapConfig.founders()),
+                        ClusterConfig.first(bootstrapConfig.seats()),
                         List.of(),
                         List.of(),
                         Lineage.Mark.NONE,
@@ -76,12 +76,13 @@ record DiskImage(
 
     /** Why the two stores cannot belong together, or null. */
     @Nullable
-    String mismatch(Charter charter) {
+    String mismatch(BootstrapConfig bootstrapConfig) {
         if (applied.index() < logStart.index()) {
             return "its tables end at entry " + applied.index() + ", but its log starts after " + logStart.index();
         }
-        boolean ours =
-                header == null || header.clusterId() == charter.clusterId() || fingerprint() == charter.restoredFrom();
+        boolean ours = header == null
+                || header.clusterId() == bootstrapConfig.clusterId()
+                || fingerprint() == bootstrapConfig.restoredFrom();
         return ours ? null : "its tables are those of another cluster";
     }
 }

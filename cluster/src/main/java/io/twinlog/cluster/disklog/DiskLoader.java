@@ -1,7 +1,7 @@
 package io.twinlog.cluster.disklog;
 
 import io.twinlog.cluster.ClusterSettings;
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.messages.RaftCodec;
 import io.twinlog.cluster.messages.Sighting;
 import io.twinlog.ports.Store;
@@ -37,7 +37,7 @@ final class DiskLoader {
     private long tailBytes;
     private boolean tailIsPartial;
 
-    DiskLoader(Context context, Consumer<DiskImage> loaded, Consumer<String> damaged) {
+    DiskLoader(ClusterContext context, Consumer<DiskImage> loaded, Consumer<String> damaged) {
         this.logStore = context.ports.logStore();
         this.tableStore = context.ports.tableStore();
         ClusterSettings.Sizes sizes = context.settings.sizes();
@@ -93,7 +93,7 @@ final class DiskLoader {
                                 LogMark logStart =
                                         decode(log.get(4), LogMark::read).orElse(LogMark.START);
                                 image = new DiskImage(
-                                        decode(log.get(0), Identity::read).orElse(null),
+                                        decode(log.get(0), DiskIdentity::read).orElse(null),
                                         decode(log.get(1), ByteSource::readByte).orElse(0),
                                         decode(log.get(10), ByteSource::readLong)
                                                 .orElse(0L),

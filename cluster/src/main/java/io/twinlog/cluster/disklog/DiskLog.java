@@ -1,6 +1,6 @@
 package io.twinlog.cluster.disklog;
 
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.messages.RaftCodec;
 import io.twinlog.ports.Coverage;
@@ -33,9 +33,9 @@ final class DiskLog implements LogStorage {
 
     private static final int MOST_EXCUSED_STALLS = 4;
 
-    private final Context context;
+    private final ClusterContext context;
     private final Store store;
-    private final Tally tally;
+    private final FlushCounter flushCounter;
     private final LongSupplier commitIndex;
     private final long stallNanos;
     private final Runnable answered;
@@ -61,16 +61,16 @@ final class DiskLog implements LogStorage {
      * @param congested while true, finished writes are not reported, which is what slows the leader down
      */
     DiskLog(
-            Context context,
+            ClusterContext context,
             DiskImage image,
-            Tally tally,
+            FlushCounter flushCounter,
             LongSupplier commitIndex,
             Runnable answered,
             BooleanSupplier congested) {
         this.context = context;
         this.store = context.ports.logStore();
         this.stallNanos = context.settings.timing().diskStall().toNanos();
-        this.tally = tally;
+        this.flushCounter = flushCounter;
         this.commitIndex = commitIndex;
         this.flushCount = image.flushCount();
         this.answered = answered;
@@ -149,7 +149,7 @@ final class DiskLog implements LogStorage {
         writeDueAt = busyUntil;
         store.write(batch, true, () -> {
             if (!closed) {
-                tally.raise(++flushCount);
+                flushCounter.raise(++flushCount);
                 heldAcknowledgement = durable;
                 releaseAcknowledgement();
             }

@@ -1,9 +1,9 @@
 package io.twinlog.cluster.disklog;
 
 import io.twinlog.cluster.DiskMachine;
-import io.twinlog.cluster.membership.Context;
-import io.twinlog.cluster.membership.Group;
-import io.twinlog.cluster.messages.Charter;
+import io.twinlog.cluster.membership.ClusterContext;
+import io.twinlog.cluster.membership.RaftGroup;
+import io.twinlog.cluster.messages.BootstrapConfig;
 import io.twinlog.cluster.messages.Lineage;
 import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Entry;
@@ -19,9 +19,9 @@ public final class DiskMember {
     private static final int MOST_GATHERED = 64;
     private static final int LARGEST_GATHERED_BYTES = 16 << 10;
 
-    public final Group group;
+    public final RaftGroup group;
     public final DiskTables tables;
-    private final Context context;
+    private final ClusterContext context;
     private final DiskMachine machine;
     private final DiskLog log;
     private final Retention retention;
@@ -29,18 +29,24 @@ public final class DiskMember {
     private final boolean rebooted;
     private long gatheringUntil = Long.MIN_VALUE;
 
-    DiskMember(Context context, DiskMachine machine, Member self, Charter charter, DiskImage image, Tally tally) {
+    DiskMember(
+            ClusterContext context,
+            DiskMachine machine,
+            Member self,
+            BootstrapConfig bootstrapConfig,
+            DiskImage image,
+            FlushCounter flushCounter) {
         this.context = context;
         this.machine = machine;
-        this.firstEpoch = charter.firstEpoch();
-        this.rebooted = tally.emptyAtStart();
+        this.firstEpoch = bootstrapConfig.firstEpoch();
+        this.rebooted = flushCounter.emptyAtStart();
         this.retention = new Retention(context);
-        this.tables = new DiskTables(context, machine, image, image.headerFor(charter));
-        RaftLog entries = image.log(charter);
-        this.log = new DiskLog(context, image, tally, entries::commitIndex, this::touch, this::congested);
+        this.tables = new DiskTables(context, machine, image, image.headerFor(bootstrapConfig));
+        RaftLog entries = image.log(bootstrapConfig);
+        this.log = new DiskLog(context, image, flushCounter, entries::commitIndex, this::touch, this::congested);
         long appliedTerm = image.applied().position().term();
         Ballot ballot = image.ballot().term() < appliedTerm ? new Ballot(appliedTerm, null) : image.ballot();
-        this.group = new Group(context, Group.DISK_EPOCH, self, ballot, entries, log);
+        this.group = new RaftGroup(context, RaftGroup.DISK_EPOCH, self, ballot, entries, log);
     }
 
     boolean mayBeCopied() {
@@ -108,7 +114,7 @@ public final class DiskMember {
 
     /** Whether its term belongs to an era whose first epoch has yet to be applied. Nothing may be served until then. */
     public boolean awaitsEra() {
-        long epoch = tables.header().roster().epoch().number();
+        long epoch = tables.header().config().epoch().number();
         return Era.outranks(group.raft.term(), Math.max(epoch, firstEpoch));
     }
 
@@ -118,7 +124,7 @@ public final class DiskMember {
         RaftLog entries = group.raft.log();
         int batchBytes = context.settings.sizes().appendBytes();
         if (mayApply() && !isGathering()) {
-            gatheringUntil = context.now() + context.pace.urgent();
+            gatheringUntil = context.now() + context.intervals.urgent();
             boolean flush = tables.flushDue();
             tables.apply(entries.entriesAfter(applied(), entries.commitIndex(), batchBytes), flush, written -> {
                 if (flush) {

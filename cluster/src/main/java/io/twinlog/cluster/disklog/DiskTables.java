@@ -1,11 +1,11 @@
 package io.twinlog.cluster.disklog;
 
 import io.twinlog.cluster.DiskMachine;
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
+import io.twinlog.cluster.messages.ClusterConfig;
 import io.twinlog.cluster.messages.Lineage;
 import io.twinlog.cluster.messages.Lineage.Mark;
 import io.twinlog.cluster.messages.RaftCodec;
-import io.twinlog.cluster.messages.Roster;
 import io.twinlog.cluster.messages.UnreadableEntryException;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.NodeLog;
@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
-/** Applies committed entries of the disk log: the engine's to its machine, and the cluster's own to the roster. */
+/** Applies committed entries of the disk log: the engine's to its machine, and the cluster's own to the configuration. */
 public final class DiskTables {
     static final byte[] APPLIED = {StoreKeys.CLUSTER, 'a'};
     static final byte[] HEADER = {StoreKeys.CLUSTER, 'h'};
@@ -35,10 +35,10 @@ public final class DiskTables {
 
     private static final Logger LOG = NodeLog.of(DiskTables.class);
     private static final int ENGINE_COMMAND = 0;
-    /** The next roster. It is void unless it follows the very revision that its proposer saw. */
+    /** The next configuration. It is void unless it follows the very revision that its proposer saw. */
     private static final int AMENDMENT = 1;
 
-    /** The first roster of an {@link Era}, whose revision jumps. It belongs to feature level 4. */
+    /** The first configuration of an {@link Era}, whose revision jumps. It belongs to feature level 4. */
     private static final int ERA = 2;
 
     private static final int KEPT_ERA_ENDS = 32;
@@ -53,12 +53,12 @@ public final class DiskTables {
     public record Header(
             long clusterId,
             Configuration configuration,
-            Roster roster,
+            ClusterConfig config,
             List<Position> eraEnds,
             List<Mark> marks,
             Mark seating,
             List<Mark> seatings) {
-        Header with(Configuration voters, Roster next) {
+        Header with(Configuration voters, ClusterConfig next) {
             return new Header(clusterId, voters, next, eraEnds, marks, seating, seatings);
         }
 
@@ -75,7 +75,7 @@ public final class DiskTables {
         byte[] encode() {
             ByteSink out = new ByteSink().writeLong(clusterId);
             RaftCodec.write(configuration, out);
-            roster.write(out);
+            config.write(out);
             if (!eraEnds.isEmpty() || !marks.isEmpty()) {
                 out.writeList(eraEnds, RaftCodec::write).writeList(marks, Mark::write);
                 seating.write(out);
@@ -88,7 +88,7 @@ public final class DiskTables {
             return new Header(
                     in.readLong(),
                     RaftCodec.readConfiguration(in),
-                    Roster.read(in),
+                    ClusterConfig.read(in),
                     in.hasRemaining() ? in.readList(RaftCodec::readPosition) : List.of(),
                     in.hasRemaining() ? in.readList(Mark::read) : List.of(),
                     in.hasRemaining() ? Mark.read(in) : Mark.NONE,
@@ -96,7 +96,7 @@ public final class DiskTables {
         }
     }
 
-    private final Context context;
+    private final ClusterContext context;
     private final DiskMachine machine;
     /** When each unfinished write began. */
     private final ArrayDeque<Long> writesBegunAt = new ArrayDeque<>();
@@ -108,7 +108,7 @@ public final class DiskTables {
     private long flushAtBytes;
     private boolean closed;
 
-    DiskTables(Context context, DiskMachine machine, DiskImage image, Header header) {
+    DiskTables(ClusterContext context, DiskMachine machine, DiskImage image, Header header) {
         this.context = context;
         this.machine = machine;
         this.header = header;
@@ -124,15 +124,15 @@ public final class DiskTables {
         return new ByteSink(1).writeByte(ENGINE_COMMAND).toByteArrayWith(command);
     }
 
-    public static byte[] amendment(Roster next) {
-        return rosterEntry(AMENDMENT, next);
+    public static byte[] amendment(ClusterConfig next) {
+        return configEntry(AMENDMENT, next);
     }
 
-    public static byte[] firstRosterOfEra(Roster next) {
-        return rosterEntry(ERA, next);
+    public static byte[] firstConfigOfEra(ClusterConfig next) {
+        return configEntry(ERA, next);
     }
 
-    private static byte[] rosterEntry(int kind, Roster next) {
+    private static byte[] configEntry(int kind, ClusterConfig next) {
         ByteSink out = new ByteSink().writeByte(kind);
         next.write(out);
         return out.toByteArray();
@@ -143,8 +143,8 @@ public final class DiskTables {
         return payload != null && payload[0] == ENGINE_COMMAND;
     }
 
-    /** The rosters that these entries propose. */
-    static List<Roster> amendmentsIn(List<Entry> entries) {
+    /** The configurations that these entries propose. */
+    static List<ClusterConfig> amendmentsIn(List<Entry> entries) {
         return entries.stream()
                 .map(Entry::payload)
                 .filter(payload -> payload != null && isAmendment(payload))
@@ -192,8 +192,8 @@ public final class DiskTables {
         return payload[0] == AMENDMENT || payload[0] == ERA;
     }
 
-    private static Roster readAmendment(byte[] payload) {
-        return Roster.read(new ByteSource(payload, 1, payload.length - 1));
+    private static ClusterConfig readAmendment(byte[] payload) {
+        return ClusterConfig.read(new ByteSource(payload, 1, payload.length - 1));
     }
 
     List<byte[]> rowsWrittenBy(Entry entry) {
@@ -241,7 +241,7 @@ public final class DiskTables {
             header = new Header(
                     header.clusterId(),
                     header.configuration(),
-                    header.roster(),
+                    header.config(),
                     ends,
                     lineage.marks(),
                     lineage.seating(),
@@ -286,7 +286,7 @@ public final class DiskTables {
     private void apply(Entry entry, WriteBatch effects) {
         byte[] payload = entry.payload();
         if (entry.configuration() != null) {
-            header = header.with(entry.configuration(), header.roster());
+            header = header.with(entry.configuration(), header.config());
         } else if (payload != null && payload[0] == ENGINE_COMMAND) {
             machine.apply(entry.index(), Arrays.copyOfRange(payload, 1, payload.length), effects);
         } else if (payload != null && isAmendment(payload)) {
@@ -296,8 +296,8 @@ public final class DiskTables {
         }
     }
 
-    private void amend(long index, Roster next, boolean beginsEra, WriteBatch effects) {
-        Roster before = header.roster();
+    private void amend(long index, ClusterConfig next, boolean beginsEra, WriteBatch effects) {
+        ClusterConfig before = header.config();
         if (beginsEra ? next.revision() <= before.revision() : next.revision() != before.revision() + 1) {
             LOG.debug("Skipped an amendment of an older roster");
             return;

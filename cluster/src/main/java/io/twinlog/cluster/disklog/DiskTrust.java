@@ -1,12 +1,12 @@
 package io.twinlog.cluster.disklog;
 
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.Peers;
 import io.twinlog.cluster.messages.Boots;
 import io.twinlog.cluster.messages.DiskTestimony;
 import io.twinlog.cluster.messages.DiskTestimony.Trust;
-import io.twinlog.cluster.messages.Report;
+import io.twinlog.cluster.messages.NodeReport;
 import io.twinlog.ports.Coverage;
 import io.twinlog.ports.NodeLog;
 import io.twinlog.ports.WriteBatch;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
- * How far this node trusts its own disk. The disk is current, or in {@link Doubt}, or <em>barred</em> because it is known
+ * How far this node trusts its own disk. The disk is current, or in {@link VoteFence}, or <em>barred</em> because it is known
  * to be old or forked. A barred disk takes no part, and keeps its files and its id until it is clear what should follow.
  */
 public final class DiskTrust {
@@ -38,8 +38,8 @@ public final class DiskTrust {
         RESUME
     }
 
-    final Tally tally;
-    private final Context context;
+    final FlushCounter flushCounter;
+    private final ClusterContext context;
     private final Peers peers;
     private final Supplier<List<String>> declaredLost;
     private Trust trust = Trust.SOUND;
@@ -47,7 +47,7 @@ public final class DiskTrust {
     private String bar = "";
 
     private boolean declaredOld;
-    private @Nullable Doubt doubt;
+    private @Nullable VoteFence doubt;
     private List<String> awaited = List.of();
     private boolean outnumbered;
     private boolean electable;
@@ -57,11 +57,11 @@ public final class DiskTrust {
     /** The first term of the era that this disk went on in, or zero. It spreads as a fence does. */
     private long eraTerm;
 
-    public DiskTrust(Context context, Peers peers, Supplier<List<String>> declaredLost) {
+    public DiskTrust(ClusterContext context, Peers peers, Supplier<List<String>> declaredLost) {
         this.context = context;
         this.peers = peers;
         this.declaredLost = declaredLost;
-        this.tally = new Tally(context.ports.logStore().tally(context.name()));
+        this.flushCounter = new FlushCounter(context.ports.logStore().flushCounter(context.name()));
         this.declaredOld = context.settings.diskRestored();
     }
 
@@ -163,11 +163,11 @@ public final class DiskTrust {
     }
 
     /** Judges a disk whose new boot has been flushed. */
-    void onBoot(Identity booted, DiskImage image, BootCheck boot) {
+    void onBoot(DiskIdentity booted, DiskImage image, BootCheck boot) {
         doubt = null;
         awaited = List.of();
         pardoned = false;
-        Tally.Verdict verdict = tally.judge(booted, image.flushCount());
+        FlushCounter.Verdict verdict = flushCounter.judge(booted, image.flushCount());
         suspectBoot = image.suspectBoot();
         if (barred()) {
             // The store may have been reopened before it took the mark.
@@ -178,21 +178,21 @@ public final class DiskTrust {
             barAsForked(image.fork().how());
         } else if (declaredOld) {
             barAsOld(booted, "the operator says that it was restored");
-        } else if (verdict == Tally.Verdict.OLD) {
+        } else if (verdict == FlushCounter.Verdict.OLD) {
             barAsOld(booted, "it is an old copy: this machine has seen a later state of it");
         } else if (suspectBoot != 0
                 && Boots.eraOf(suspectBoot) == Boots.eraOf(booted.boots().count())) {
             barAsOld(booted, "it was known to be an old copy at an earlier start");
-        } else if (verdict == Tally.Verdict.CURRENT && !boot.amongStrangers) {
-            tally.vouchFor(booted, image.flushCount());
+        } else if (verdict == FlushCounter.Verdict.CURRENT && !boot.amongStrangers) {
+            flushCounter.vouchFor(booted, image.flushCount());
         } else {
             LOG.info("The other seats are asked whether this node's disk is current");
-            doubt = new Doubt(context, trust == Trust.OLD);
+            doubt = new VoteFence(context, trust == Trust.OLD);
         }
     }
 
-    void barAsOld(Identity disk, String reason) {
-        tally.condemn(disk);
+    void barAsOld(DiskIdentity disk, String reason) {
+        flushCounter.condemn(disk);
         markSuspect(disk.boots().count());
         bar(Trust.OLD, reason);
     }
@@ -211,19 +211,19 @@ public final class DiskTrust {
     }
 
     Fate reviewBarred(BootCheck boot, RaftLog log) {
-        Hearing hearing = hear(boot, log);
-        if (hearing.goesOnWithoutUs()) {
+        RecoveryQuorum recoveryQuorum = hear(boot, log);
+        if (recoveryQuorum.goesOnWithoutUs()) {
             return Fate.REBUILD;
         }
-        List<String> unheard = hearing.unheard();
-        awaited = context.now() - boot.begunAt > context.pace.silence() ? unheard : List.of();
-        outnumbered = unheard.isEmpty() && !hearing.soundMajority();
-        electable = hearing.canElect();
-        boolean ordered = (declaredOld || hearing.anyoneDeclaredLost())
+        List<String> unheard = recoveryQuorum.unheard();
+        awaited = context.now() - boot.begunAt > context.intervals.silence() ? unheard : List.of();
+        outnumbered = unheard.isEmpty() && !recoveryQuorum.soundMajority();
+        electable = recoveryQuorum.canElect();
+        boolean ordered = (declaredOld || recoveryQuorum.anyoneDeclaredLost())
                 && Era.obstacle(peers).isEmpty();
         // Seats that were added since the copy was made are known only once their beacons arrive.
-        boolean listened = context.now() - context.startedAt >= context.pace.patience();
-        return outnumbered && electable && ordered && listened && !forked() && !hearing.anyoneFollows()
+        boolean listened = context.now() - context.startedAt >= context.intervals.patience();
+        return outnumbered && electable && ordered && listened && !forked() && !recoveryQuorum.anyoneFollows()
                 ? Fate.RESUME
                 : Fate.WAIT;
     }
@@ -243,18 +243,18 @@ public final class DiskTrust {
         LOG.warn("Too few disks are current, so the cluster goes on from the newest. Any later commits are lost");
         bar = "";
         declaredOld = false;
-        tally.forget();
+        flushCounter.forget();
         return eraTerm;
     }
 
     /** Disks that go on together share one era, so that the memory tables are reset once. */
-    private void beginEra(Hearing hearing, long term) {
-        long epoch = context.roster().epoch().number();
-        eraTerm = LongStream.concat(LongStream.of(eraTerm), hearing.fences())
+    private void beginEra(RecoveryQuorum recoveryQuorum, long term) {
+        long epoch = context.config().epoch().number();
+        eraTerm = LongStream.concat(LongStream.of(eraTerm), recoveryQuorum.fences())
                 .filter(begun -> Era.outranks(begun, epoch) && Era.of(begun) >= Era.of(term))
                 .max()
-                .orElseGet(() ->
-                        Era.firstTermAfter(Math.max(term, hearing.highestTerm()), epoch, Era.nextNumber(peers, tally)));
+                .orElseGet(() -> Era.firstTermAfter(
+                        Math.max(term, recoveryQuorum.highestTerm()), epoch, Era.nextNumber(peers, flushCounter)));
     }
 
     void onMemberStarted(Raft raft) {
@@ -264,17 +264,17 @@ public final class DiskTrust {
     }
 
     /** Helps other disks out of their doubts, and this one out of its own. */
-    void reviewMember(BootCheck boot, Identity disk, DiskMember member) {
+    void reviewMember(BootCheck boot, DiskIdentity disk, DiskMember member) {
         Raft raft = member.group.raft;
         peers.heard().stream().filter(Peer::inOurCluster).forEach(peer -> help(peer.report(), raft));
         if (doubt != null) {
-            Hearing hearing = hear(boot, raft.log());
-            if (isTakenOnTrust(boot, hearing) || reviewDoubt(doubt, hearing, raft)) {
+            RecoveryQuorum recoveryQuorum = hear(boot, raft.log());
+            if (isTakenOnTrust(boot, recoveryQuorum) || reviewDoubt(doubt, recoveryQuorum, raft)) {
                 LOG.info("This node's disk counts as current");
                 markSuspect(0);
                 startAfresh();
                 raft.setVotingFloor(Position.START);
-                tally.vouchFor(disk, member.flushCount());
+                flushCounter.vouchFor(disk, member.flushCount());
                 context.requestReview();
             }
         }
@@ -282,28 +282,28 @@ public final class DiskTrust {
     }
 
     /** A seat without the setting would count this disk as a witness, so all that answer must have it. */
-    private boolean isTakenOnTrust(BootCheck boot, Hearing hearing) {
+    private boolean isTakenOnTrust(BootCheck boot, RecoveryQuorum recoveryQuorum) {
         return context.settings.trustDisks()
                 && suspectBoot == 0
                 && !boot.amongStrangers
-                && hearing.soundMajority()
+                && recoveryQuorum.soundMajority()
                 && peers.expected().stream()
                         .filter(Peer::heard)
                         .allMatch(peer -> peer.report().vouching().trustsDisks());
     }
 
     /** Returns whether the doubt is over. */
-    private boolean reviewDoubt(Doubt open, Hearing hearing, Raft raft) {
-        open.review(hearing, raft);
+    private boolean reviewDoubt(VoteFence open, RecoveryQuorum recoveryQuorum, Raft raft) {
+        open.review(recoveryQuorum, raft);
         awaited = open.awaited();
         // Nothing says that this disk is old, but only the seats that were declared lost could rule it out.
         // A memory log that still has a leader is not given up for that: its members have watched the disks.
         if (open.restsOnOperatorsWord()
                 && !pardoned
                 && trust == Trust.SOUND
-                && !hearing.goesOnWithoutUs()
-                && !hearing.anyoneLed()) {
-            beginEra(hearing, raft.term());
+                && !recoveryQuorum.goesOnWithoutUs()
+                && !recoveryQuorum.anyoneLed()) {
+            beginEra(recoveryQuorum, raft.term());
             raft.advanceTerm(eraTerm);
         }
         pardoned = open.restsOnOperatorsWord();
@@ -323,9 +323,9 @@ public final class DiskTrust {
         }
     }
 
-    private void help(Report doubting, Raft raft) {
+    private void help(NodeReport doubting, Raft raft) {
         long fence = doubting.diskTestimony().fence();
-        if (!Crossing.isNeedless(fence, raft, doubt == null, peers)) {
+        if (!EraTransition.isNeedless(fence, raft, doubt == null, peers)) {
             raft.advanceTerm(fence);
         }
         if (raft.isLeader()
@@ -335,7 +335,7 @@ public final class DiskTrust {
         }
     }
 
-    private Hearing hear(BootCheck boot, RaftLog log) {
-        return new Hearing(context, peers, boot, log, trust, declaredLost.get());
+    private RecoveryQuorum hear(BootCheck boot, RaftLog log) {
+        return new RecoveryQuorum(context, peers, boot, log, trust, declaredLost.get());
     }
 }

@@ -46,10 +46,10 @@ public final class Era {
     }
 
     /** The time by most clocks, unless a machine in reach or the operator has known a later epoch. */
-    static long nextNumber(Peers peers, Tally tally) {
+    static long nextNumber(Peers peers, FlushCounter flushCounter) {
         long known = peers.heard().stream()
                 .mapToLong(peer -> peer.report().vouching().forgottenEpoch())
-                .reduce(Math.max(tally.highestEpoch(), peers.epochAbove()), Math::max);
+                .reduce(Math.max(flushCounter.highestEpoch(), peers.epochAbove()), Math::max);
         return Math.max(Math.min(peers.wallMillis(), HIGHEST_CLOCK), known + STRIDE);
     }
 
@@ -58,7 +58,7 @@ public final class Era {
         return of(term) > epoch;
     }
 
-    /** The lowest number for the first epoch, roster and schema of the term's era. */
+    /** The lowest number for the first epoch, configuration and schema of the term's era. */
     public static long firstNumber(long term) {
         return of(term) + STRIDE;
     }

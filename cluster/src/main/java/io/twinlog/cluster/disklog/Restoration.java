@@ -1,7 +1,7 @@
 package io.twinlog.cluster.disklog;
 
 import io.twinlog.cluster.DiskMachine;
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.ports.NodeLog;
 import io.twinlog.ports.WriteBatch;
 import org.slf4j.Logger;
@@ -10,20 +10,20 @@ import org.slf4j.Logger;
 final class Restoration {
     private static final Logger LOG = NodeLog.of(Restoration.class);
 
-    private final Context context;
-    private final Tally tally;
+    private final ClusterContext context;
+    private final FlushCounter flushCounter;
     private final DiskMachine machine;
-    private final Life life;
+    private final Generation life;
 
-    Restoration(Context context, Tally tally, DiskMachine machine, Life life) {
-        this.tally = tally;
+    Restoration(ClusterContext context, FlushCounter flushCounter, DiskMachine machine, Generation life) {
+        this.flushCounter = flushCounter;
         this.context = context;
         this.machine = machine;
         this.life = life;
     }
 
     void prepare(DiskImage image, Runnable reopen) {
-        if (image.identity() == null || image.identity().charter() == null) {
+        if (image.identity() == null || image.identity().bootstrapConfig() == null) {
             makeBlank(image, reopen);
             return;
         }
@@ -36,8 +36,9 @@ final class Restoration {
         LOG.info(
                 "This folder starts a new cluster from its tables, as of entry {}",
                 image.applied().index());
-        Identity identity = Identity.blank(context.newId(), image.fingerprint()).atLeastAt(context.levels.current());
-        tally.vouchFor(identity, 0);
+        DiskIdentity identity =
+                DiskIdentity.blank(context.newId(), image.fingerprint()).atLeastAt(context.levels.current());
+        flushCounter.vouchFor(identity, 0);
         WriteBatch blank = new WriteBatch()
                 .deleteRange(new byte[] {0}, LogKeys.ENTRIES_END)
                 .put(LogKeys.IDENTITY, identity.encode());

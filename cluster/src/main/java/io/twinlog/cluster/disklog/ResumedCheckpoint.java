@@ -1,7 +1,7 @@
 package io.twinlog.cluster.disklog;
 
 import io.twinlog.cluster.Provenance;
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.messages.RaftCodec;
 import io.twinlog.ports.Store;
 import io.twinlog.ports.StoreKeys;
@@ -36,7 +36,7 @@ final class ResumedCheckpoint implements Store.Checkpoint {
     private static final long FEW_LOG_BYTES = 16 << 20;
     private static final int KEPT_BYTES_PER_LOG_BYTE = 16;
 
-    private final Context context;
+    private final ClusterContext context;
     private final DiskMember member;
     private final ResumePoint start;
     private final Store.Snapshot snapshot;
@@ -59,7 +59,7 @@ final class ResumedCheckpoint implements Store.Checkpoint {
     private byte[] nextState = {};
 
     private ResumedCheckpoint(
-            Context context,
+            ClusterContext context,
             DiskMember member,
             ResumePoint start,
             Store.Snapshot snapshot,
@@ -89,7 +89,7 @@ final class ResumedCheckpoint implements Store.Checkpoint {
 
     /** @param onFailure runs if the log is cut before it has been read, or is of another history */
     static void open(
-            Context context,
+            ClusterContext context,
             DiskMember member,
             ResumePoint start,
             Consumer<Store.Checkpoint> done,

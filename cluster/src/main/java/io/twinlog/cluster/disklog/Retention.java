@@ -1,6 +1,6 @@
 package io.twinlog.cluster.disklog;
 
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 
 /**
  * How much of the disk log a node keeps. While a running node is behind it keeps more, so that a checkpoint is not
@@ -11,11 +11,11 @@ final class Retention {
     /** The log gets one part in this many of the room that there would be without it. */
     private static final int PARTS_OF_THE_ROOM = 4;
 
-    private final Context context;
+    private final ClusterContext context;
     private long affordable = Long.MAX_VALUE;
     private long probeAt;
 
-    Retention(Context context) {
+    Retention(ClusterContext context) {
         this.context = context;
     }
 
@@ -28,7 +28,7 @@ final class Retention {
             probeAt = Long.MAX_VALUE;
             context.ports.logStore().probe(room -> {
                 affordable = (room + keptBytes) / PARTS_OF_THE_ROOM;
-                probeAt = context.now() + context.pace.patience();
+                probeAt = context.now() + context.intervals.patience();
             });
         }
         return Math.clamp(affordable, usual, MOST_TIMES_THE_USUAL * usual);

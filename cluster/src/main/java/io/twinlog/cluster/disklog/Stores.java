@@ -11,7 +11,7 @@ final class Stores {
 
     private final Store log;
     private final Store tables;
-    private final Life life;
+    private final Generation life;
 
     /** The stores that are about to be set aside. Their faults no longer matter. */
     private List<Store> doomed = List.of();
@@ -19,7 +19,7 @@ final class Stores {
     private @Nullable SettingAside settingAside;
     private boolean setAsideDiscarded;
 
-    Stores(Ports ports, Life life) {
+    Stores(Ports ports, Generation life) {
         this.log = ports.logStore();
         this.tables = ports.tableStore();
         this.life = life;

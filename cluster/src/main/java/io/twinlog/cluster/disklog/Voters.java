@@ -1,11 +1,11 @@
 package io.twinlog.cluster.disklog;
 
 import io.twinlog.cluster.Seat;
-import io.twinlog.cluster.membership.Context;
-import io.twinlog.cluster.membership.Group;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.Peers;
-import io.twinlog.cluster.messages.Roster;
+import io.twinlog.cluster.membership.RaftGroup;
+import io.twinlog.cluster.messages.ClusterConfig;
 import io.twinlog.ports.Coverage;
 import io.twinlog.ports.NodeLog;
 import io.twinlog.raft.Configuration;
@@ -21,10 +21,10 @@ import org.slf4j.Logger;
 public final class Voters {
     private static final Logger LOG = NodeLog.of(Voters.class);
 
-    private final Context context;
+    private final ClusterContext context;
     private final Peers peers;
 
-    public Voters(Context context, Peers peers) {
+    public Voters(ClusterContext context, Peers peers) {
         this.context = context;
         this.peers = peers;
     }
@@ -39,45 +39,47 @@ public final class Voters {
                             peer.standing().diskCaughtUp() && peer.standing().diskHealthy())
                     .map(Peer::disk)
                     .toList();
-            Roster roster = disk.tables.header().roster();
+            ClusterConfig config = disk.tables.header().config();
             seat(
                     disk.group,
-                    Seat.names(roster.seats()),
+                    Seat.names(config.seats()),
                     caughtUp,
-                    roster.joiners().stream().map(Roster.Joiner::disk).toList());
+                    config.joiners().stream().map(ClusterConfig.Joiner::disk).toList());
         }
     }
 
-    public void tendMemory(Group group) {
+    public void tendMemory(RaftGroup group) {
         List<Peer> running = expected(Peer::inOurEpoch);
         group.raft.setLearners(running.stream().map(Peer::process).toList());
         List<Member> caughtUp = running.stream()
                 .filter(peer -> peer.standing().memoryCaughtUp())
                 .map(Peer::process)
                 .toList();
-        // This node's roster may be older than the group's voters. So the seats change only from the roster's outgoing
+        // This node's configuration may be older than the group's voters. So the seats change only from the
+        // configuration's outgoing
         // seats to its new ones, and never back.
-        Roster roster = context.roster();
+        ClusterConfig config = context.config();
         List<String> seats = seatsOf(group.raft.log().configuration());
-        boolean ordered = roster.changing() && seats.equals(Seat.names(roster.outgoing()));
+        boolean ordered = config.changing() && seats.equals(Seat.names(config.outgoing()));
         List<Member> joiners =
-                roster.joiners().stream().map(Roster.Joiner::process).toList();
-        // A new seat begins with the process that the roster counts as up. If a successor could take its place here,
+                config.joiners().stream().map(ClusterConfig.Joiner::process).toList();
+        // A new seat begins with the process that the configuration counts as up. If a successor could take its place
+        // here,
         // whether the loss of the new majority resets would depend on how fast that copies.
         List<Member> candidates = caughtUp.stream()
                 .filter(member -> !ordered || seats.contains(member.seat()) || joiners.contains(member))
                 .toList();
-        seat(group, ordered ? Seat.names(roster.seats()) : seats, candidates, joiners);
+        seat(group, ordered ? Seat.names(config.seats()) : seats, candidates, joiners);
     }
 
-    /** Whether the group has settled on one voter for each of the roster's seats. */
-    public static boolean seated(Group group, Roster roster) {
+    /** Whether the group has settled on one voter for each of the configuration's seats. */
+    public static boolean seated(RaftGroup group, ClusterConfig config) {
         RaftLog log = group.raft.log();
-        return log.configurationSettled() && seatsOf(log.configuration()).equals(Seat.names(roster.seats()));
+        return log.configurationSettled() && seatsOf(log.configuration()).equals(Seat.names(config.seats()));
     }
 
     /** @param joiners the voters for new seats, which get their vote even if they are not answering just now */
-    private void seat(Group group, List<String> seats, List<Member> caughtUp, List<Member> joiners) {
+    private void seat(RaftGroup group, List<String> seats, List<Member> caughtUp, List<Member> joiners) {
         Raft raft = group.raft;
         List<Member> current = raft.log().configuration().voters();
         Predicate<Member> answering =
@@ -90,7 +92,7 @@ public final class Voters {
                 .map(seat -> byPreference.stream()
                         .filter(member -> member.seat().equals(seat))
                         .findFirst()
-                        .orElse(Roster.dead(seat)))
+                        .orElse(ClusterConfig.dead(seat)))
                 .toList());
         if (!next.voters().equals(current) && next.hasQuorum(answering) && raft.changeVoters(next.voters())) {
             Coverage.VOTERS_CHANGED.mark();

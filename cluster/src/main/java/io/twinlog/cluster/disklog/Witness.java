@@ -1,11 +1,11 @@
 package io.twinlog.cluster.disklog;
 
 import io.twinlog.cluster.Seat;
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.Peers;
 import io.twinlog.cluster.messages.Boots;
-import io.twinlog.cluster.messages.Charter;
+import io.twinlog.cluster.messages.BootstrapConfig;
 import io.twinlog.cluster.messages.DiskPhase;
 import io.twinlog.cluster.messages.DiskReport;
 import io.twinlog.cluster.messages.Sighting;
@@ -24,7 +24,7 @@ import java.util.TreeMap;
  * those that were outvoted, since they may have been unable to.
  */
 public final class Witness {
-    private final Context context;
+    private final ClusterContext context;
     private final Peers peers;
     private final Map<Member, Sighting> sightings = new TreeMap<>();
 
@@ -37,7 +37,7 @@ public final class Witness {
     /** That of the last entry in this node's log, or none before the log has been read. */
     private long era = -1;
 
-    public Witness(Context context, Peers peers) {
+    public Witness(ClusterContext context, Peers peers) {
         this.context = context;
         this.peers = peers;
     }
@@ -78,9 +78,9 @@ public final class Witness {
      * unseen by such a founder, so its folder is from before the cluster grew. Ask before the peer is {@link #review seen}.
      */
     Optional<String> unknownFellowVoter(Member own, Configuration voters) {
-        Charter charter = context.charter();
-        if (charter == null
-                || !charter.founders().equals(List.of(own))
+        BootstrapConfig bootstrapConfig = context.bootstrapConfig();
+        if (bootstrapConfig == null
+                || !bootstrapConfig.founders().equals(List.of(own))
                 || !voters.members().equals(List.of(own))) {
             return Optional.empty();
         }
@@ -203,7 +203,7 @@ public final class Witness {
         changed = false;
         bootsChanged = false;
         writing = true;
-        writeAt = context.now() + context.pace.calm();
+        writeAt = context.now() + context.intervals.calm();
         context.ports.logStore().write(new WriteBatch().put(LogKeys.WITNESSED, value), sync, () -> {
             if (during != opening) {
                 return;

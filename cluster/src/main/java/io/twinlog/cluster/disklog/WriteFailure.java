@@ -1,6 +1,6 @@
 package io.twinlog.cluster.disklog;
 
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.ports.Coverage;
 import io.twinlog.ports.NodeLog;
@@ -17,7 +17,7 @@ final class WriteFailure {
     /** Recovery writes out what the write-ahead log holds, so with less room than this it would only fail again. */
     private static final long ROOM_TO_RECOVER_BYTES = 64 << 20;
 
-    private final Context context;
+    private final ClusterContext context;
     private String detail = "";
     private long endedAt = Peer.NEVER;
     private long pause;
@@ -25,7 +25,7 @@ final class WriteFailure {
     private boolean probing;
     private boolean mended;
 
-    WriteFailure(Context context) {
+    WriteFailure(ClusterContext context) {
         this.context = context;
     }
 
@@ -51,8 +51,8 @@ final class WriteFailure {
         detail = refusal;
         mended = false;
         // A disk that passes the probe and then fails again is tried less and less often.
-        long longest = LONGEST_PAUSE_PATIENCES * context.pace.patience();
-        pause = context.now() - endedAt < longest ? Math.min(2 * pause, longest) : context.pace.patience();
+        long longest = LONGEST_PAUSE_PATIENCES * context.intervals.patience();
+        pause = context.now() - endedAt < longest ? Math.min(2 * pause, longest) : context.intervals.patience();
         probeAt = context.now() + pause;
     }
 
@@ -73,7 +73,7 @@ final class WriteFailure {
                 .logStore()
                 .probe(log -> context.ports.tableStore().probe(tables -> {
                     probing = false;
-                    probeAt = context.now() + context.pace.patience();
+                    probeAt = context.now() + context.intervals.patience();
                     mended = Math.min(log, tables) >= ROOM_TO_RECOVER_BYTES;
                     if (mended() && rightTime.getAsBoolean()) {
                         Coverage.DISK_REOPENED.mark();

@@ -1,15 +1,15 @@
 package io.twinlog.cluster.health;
 
-import io.twinlog.cluster.membership.Context;
-import io.twinlog.cluster.membership.Pace;
+import io.twinlog.cluster.membership.ClusterContext;
+import io.twinlog.cluster.membership.Intervals;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.Peers;
 import io.twinlog.cluster.membership.ProbedPath;
+import io.twinlog.cluster.messages.HealthReport;
 import io.twinlog.cluster.messages.PeerMessage.LargeProbe;
 import io.twinlog.cluster.messages.PeerMessage.LinkTrial;
 import io.twinlog.cluster.messages.PeerMessage.Probe;
 import io.twinlog.cluster.messages.PeerMessage.ProbeReply;
-import io.twinlog.cluster.messages.Vitals;
 import io.twinlog.ports.Lane;
 import java.util.HashSet;
 import java.util.List;
@@ -20,17 +20,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Times the network and this node's own loop. A leader probes its followers now and then. If anything looks slow
  * it calls an <em>examination</em>, during which all nodes probe each other, and wake often enough to know when their own
- * loops were away. {@link Checkup} judges the results.
+ * loops were away. {@link SlowLeaderDetector} judges the results.
  */
 public final class Probes {
     /** Makes a large probe longer than one Ethernet packet. */
     private static final byte[] PADDING = new byte[2 << 10];
 
-    final LoopWatch loop;
+    final LoopStallMonitor loop;
 
-    private final Context context;
+    private final ClusterContext context;
     private final Peers peers;
-    private final Pace pace;
+    private final Intervals intervals;
     private long examinedUntil = Peer.NEVER;
     private long examinedSince;
     private long slowAt = Peer.NEVER;
@@ -45,11 +45,11 @@ public final class Probes {
     /** This follower's burst to the others, which is timed at each answer. */
     private record Trial(String leader, long sentAt, int bytesEach, Set<String> answered) {}
 
-    Probes(Context context, Peers peers) {
+    Probes(ClusterContext context, Peers peers) {
         this.context = context;
         this.peers = peers;
-        this.pace = context.pace;
-        this.loop = new LoopWatch(pace, context.ports.random());
+        this.intervals = context.intervals;
+        this.loop = new LoopStallMonitor(intervals, context.ports.random());
     }
 
     boolean examining() {
@@ -75,7 +75,7 @@ public final class Probes {
             loop.begin(now);
             peers.seated().forEach(peer -> peer.path.forgetTimings());
         }
-        examinedUntil = now + 2 * pace.silence();
+        examinedUntil = now + 2 * intervals.silence();
     }
 
     /**
@@ -101,8 +101,8 @@ public final class Probes {
 
     void sendRound(Probe probe) {
         long now = probe.sentAt();
-        slowAt = now - dueAt > pace.sluggish() ? now : slowAt;
-        boolean large = now - largeSentAt >= pace.calm();
+        slowAt = now - dueAt > intervals.sluggish() ? now : slowAt;
+        boolean large = now - largeSentAt >= intervals.calm();
         for (Peer peer : peers.present()) {
             peer.path.onSent(now);
             context.send(peer.seat, Lane.CONTROL, probe);
@@ -112,12 +112,12 @@ public final class Probes {
         }
         largeSentAt = large ? now : largeSentAt;
         luck = context.ports.random().nextDouble();
-        dueAt = examining() ? now + uneven(pauseFor(4, pace.heartbeat() * 7 / 16)) : Long.MAX_VALUE;
+        dueAt = examining() ? now + uneven(pauseFor(4, intervals.heartbeat() * 7 / 16)) : Long.MAX_VALUE;
     }
 
     /** A loss shows only in a probe that it hits. So with fewer peers than these, the pause is shorter in proportion. */
     long pauseFor(int peerCount, long pause) {
-        return pause * Math.clamp(context.roster().seats().size() - 1L, 2, peerCount) / peerCount;
+        return pause * Math.clamp(context.config().seats().size() - 1L, 2, peerCount) / peerCount;
     }
 
     /** An uneven pause keeps the rounds out of step with a processor that is rationed by the clock. */
@@ -127,7 +127,7 @@ public final class Probes {
 
     /** A path may drop only full packets. These go on a connection of their own, so that the others still pass. */
     private void sendLarge(Peer peer, long now) {
-        if (peer.path.owesLargeAnswer && now - largeSentAt < pace.patience()) {
+        if (peer.path.owesLargeAnswer && now - largeSentAt < intervals.patience()) {
             peer.path.roundTrips.add(now, now - largeSentAt);
             slowAt = now;
         }
@@ -166,15 +166,15 @@ public final class Probes {
 
     void onProbe(String from, Probe probe) {
         boolean timed = examining();
-        Vitals vitals = probe.callsExamination() ? vitalsWithout(from) : null;
+        HealthReport health = probe.callsExamination() ? vitalsWithout(from) : null;
         long away = timed ? awayNanos() : 0;
-        context.send(from, Lane.CONTROL, new ProbeReply(probe.sentAt(), timed, away, vitals));
+        context.send(from, Lane.CONTROL, new ProbeReply(probe.sentAt(), timed, away, health));
         if (timed) {
             // Or the rest of this pass would count as the network's delay.
             context.ports.network().flush();
             // On a busy machine the thread often loses its processor just here, to the writers that it wakes.
-            if (awayNanos() - away > pace.glance()) {
-                context.send(from, Lane.CONTROL, new ProbeReply(probe.sentAt(), true, awayNanos(), vitals));
+            if (awayNanos() - away > intervals.glance()) {
+                context.send(from, Lane.CONTROL, new ProbeReply(probe.sentAt(), true, awayNanos(), health));
             }
         }
         if (probe.callsExamination()) {
@@ -186,7 +186,7 @@ public final class Probes {
         long now = context.now();
         ProbedPath path = peers.get(from).path;
         if (path.take(reply, reply.timed() && examining(), awayNanos(), now)
-                && now - reply.sentAt() > pace.sluggish()) {
+                && now - reply.sentAt() > intervals.sluggish()) {
             slowAt = now;
         }
     }
@@ -195,18 +195,18 @@ public final class Probes {
         return loop.awayNanos(context.now());
     }
 
-    private @Nullable Vitals vitalsWithout(String leader) {
+    private @Nullable HealthReport vitalsWithout(String leader) {
         long now = context.now();
-        long since = now - Checkup.SLICES * pace.slice();
+        long since = now - SlowLeaderDetector.SLICES * intervals.slice();
         List<ProbedPath> paths = peers.present().stream()
-                .filter(peer -> !peer.seat.equals(leader) && peer.path.roundTrips.count(now - pace.slice()) > 0)
+                .filter(peer -> !peer.seat.equals(leader) && peer.path.roundTrips.count(now - intervals.slice()) > 0)
                 .map(peer -> peer.path)
                 .toList();
-        int needed = context.roster().seats().size() / 2;
-        if (examinedFor() < 2 * pace.slice() || needed == 0 || paths.size() < needed) {
+        int needed = context.config().seats().size() / 2;
+        if (examinedFor() < 2 * intervals.slice() || needed == 0 || paths.size() < needed) {
             return null;
         }
-        return new Vitals(
+        return new HealthReport(
                 loop.lateness.usual(since, Long.MAX_VALUE),
                 worstOfBest(needed, paths, path -> path.roundTrips.usual(since, Long.MAX_VALUE)),
                 // A few quiet seconds on lossy links are no proof of health, and nor is the time before a loss began.
@@ -218,7 +218,7 @@ public final class Probes {
 
     long stallsPerThousand(ProbedPath path, long since) {
         return 1000L
-                * path.roundTrips.stalls(since, 2 * pace.sluggish()).size()
+                * path.roundTrips.stalls(since, 2 * intervals.sluggish()).size()
                 / Math.max(1, path.roundTrips.count(since));
     }
 

@@ -47,8 +47,8 @@ public final class FlowControl implements LogFlow {
      */
     private record Proposed(long index, long at, int bytes, long aheadBytes, long aheadNanos) {}
 
-    private final Context context;
-    private final Pace pace;
+    private final ClusterContext context;
+    private final Intervals intervals;
     private final FollowerThrottle throttle;
     private final ArrayDeque<Proposed> uncommitted = new ArrayDeque<>();
     private long uncommittedBytes;
@@ -73,10 +73,10 @@ public final class FlowControl implements LogFlow {
     private long overloadedAt = Peer.NEVER;
     private Flow flow = Flow.DIRECT;
 
-    FlowControl(Context context, Supplier<List<Progress>> followers) {
-        this.throttle = new FollowerThrottle(context.pace, followers);
+    FlowControl(ClusterContext context, Supplier<List<Progress>> followers) {
+        this.throttle = new FollowerThrottle(context.intervals, followers);
         this.context = context;
-        this.pace = context.pace;
+        this.intervals = context.intervals;
         this.periodBegan = context.now();
         this.quickAt = periodBegan;
         chooseFlow(0, periodBegan);
@@ -88,14 +88,14 @@ public final class FlowControl implements LogFlow {
 
     /** Whether entries queue on their way to the majority. One pause is no queue, however long. */
     public boolean isQueued() {
-        return slowPeriods > 1 && periodBegan - quickAt > pace.heartbeat();
+        return slowPeriods > 1 && periodBegan - quickAt > intervals.heartbeat();
     }
 
     /** When nothing commits at all, the window is out of date. */
     @Override
     public long roomBytes() {
         Proposed oldest = uncommitted.peekFirst();
-        boolean stuck = oldest != null && context.now() - oldest.at > pace.heartbeat() + 2 * usualNanos;
+        boolean stuck = oldest != null && context.now() - oldest.at > intervals.heartbeat() + 2 * usualNanos;
         return stuck || context.now() < resumesAt() ? -1 : windowBytes - uncommittedBytes;
     }
 
@@ -113,7 +113,7 @@ public final class FlowControl implements LogFlow {
 
     @Override
     public int entryBytes(long beatNanos) {
-        if (usualNanos - quickestNanos > pace.tolerableQueue()) {
+        if (usualNanos - quickestNanos > intervals.tolerableQueue()) {
             // On full links, a large entry would keep one relay busy while the others' links stood idle.
             return flow.relayedBytes();
         }
@@ -146,14 +146,14 @@ public final class FlowControl implements LogFlow {
         long now = context.now();
         throttle.onCommitted(commitIndex, now);
         long period = now - periodBegan;
-        if (period >= pace.urgent()) {
+        if (period >= intervals.urgent()) {
             windowBytes = Math.max(LEAST_WINDOW_BYTES, (long)
-                    (windowBytes * Math.pow(FADING, period / (double) pace.urgent())));
+                    (windowBytes * Math.pow(FADING, period / (double) intervals.urgent())));
         }
         while (!uncommitted.isEmpty() && uncommitted.getFirst().index <= commitIndex) {
             measure(uncommitted.removeFirst(), now);
         }
-        if (period >= pace.urgent()) {
+        if (period >= intervals.urgent()) {
             slowPeriods = quickAt >= periodBegan ? 0 : slowPeriods + 1;
             periodBegan = now + 1;
             recentBytesPerNano = periodBytes / (double) period;
@@ -169,14 +169,15 @@ public final class FlowControl implements LogFlow {
         periodBytes += entry.bytes;
         usualNanos += usualNanos == 0 ? nanos : (nanos - usualNanos) / 8;
         quickestNanos = Math.min(nanos, quickestNanos);
-        if (nanos <= quickestNanos + pace.tolerableQueue() || carriedBytes < LEAST_WINDOW_BYTES / 2) {
+        if (nanos <= quickestNanos + intervals.tolerableQueue() || carriedBytes < LEAST_WINDOW_BYTES / 2) {
             quickAt = now;
         }
         // Entries that waited for one late relay commit in a burst, which says nothing of the links. So the rate counts
         // as no higher than that at which they were proposed.
         double bytesPerNano = carriedBytes / (double) Math.max(nanos, entry.aheadNanos);
         // Enough to keep the links busy at this rate. More would queue in the log, where no deadline can drop it.
-        windowBytes = Math.max(windowBytes, (long) (bytesPerNano * (GAIN * quickestNanos + 2 * pace.tolerableQueue())));
+        windowBytes =
+                Math.max(windowBytes, (long) (bytesPerNano * (GAIN * quickestNanos + 2 * intervals.tolerableQueue())));
         // With next to nothing ahead of it, a slow commit means that the path itself has become longer.
         if (entry.aheadBytes <= LEAST_WINDOW_BYTES) {
             quickestNanos += (nanos - quickestNanos) / 8;
@@ -185,26 +186,26 @@ public final class FlowControl implements LogFlow {
 
     /** Relays cost a hop, so entries go directly while the leader's link has room for all the copies. */
     private void chooseFlow(double bytesPerNano, long now) {
-        int followers = context.roster().seats().size() - 1;
+        int followers = context.config().seats().size() - 1;
         if (isQueued() && !flow.rotating()) {
             narrowBytesPerNano = bytesPerNano * followers;
             narrowAt = now;
         }
         long setting = context.settings.links().directBytesPerSecond();
         double allowance = setting / 1e9;
-        if (now - narrowAt < pace.quarantine() / 10) {
+        if (now - narrowAt < intervals.quarantine() / 10) {
             allowance = Math.min(allowance, narrowBytesPerNano / 2);
         }
-        boolean acrossRacks = !context.roster().allSeats().stream().allMatch(context.racks::isNear);
+        boolean acrossRacks = !context.config().allSeats().stream().allMatch(context.racks::isNear);
         if (bytesPerNano * followers * (acrossRacks ? RACK_WEIGHT : 1) >= allowance && setting != Links.UNLIMITED) {
             overloadedAt = now;
         }
-        if (now - overloadedAt < pace.silence()) {
-            int relayedBytes = Math.max(LEAST_RELAYED_BYTES, (int) (bytesPerNano * pace.notice() / 4));
+        if (now - overloadedAt < intervals.silence()) {
+            int relayedBytes = Math.max(LEAST_RELAYED_BYTES, (int) (bytesPerNano * intervals.notice() / 4));
             flow = new Flow(true, relayedBytes, usualNanos, 0);
         } else {
-            boolean busy = bytesPerNano * pace.batch() >= LEAST_BATCH_BYTES;
-            long batchNanos = busy ? Math.min(pace.batch(), (long) (MOST_BATCH_BYTES / bytesPerNano)) : 0;
+            boolean busy = bytesPerNano * intervals.batch() >= LEAST_BATCH_BYTES;
+            long batchNanos = busy ? Math.min(intervals.batch(), (long) (MOST_BATCH_BYTES / bytesPerNano)) : 0;
             flow = new Flow(false, Integer.MAX_VALUE, usualNanos, batchNanos);
         }
     }

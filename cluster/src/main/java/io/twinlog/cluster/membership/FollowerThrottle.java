@@ -15,7 +15,7 @@ final class FollowerThrottle {
 
     private record Commit(long index, long at) {}
 
-    private final Pace pace;
+    private final Intervals intervals;
     private final Supplier<List<Progress>> followers;
 
     /** Samples of the commit index. A follower that is behind the oldest is not waited for. */
@@ -27,8 +27,8 @@ final class FollowerThrottle {
     private long runsFrom = Peer.NEVER;
     private long pauseNanos;
 
-    FollowerThrottle(Pace pace, Supplier<List<Progress>> followers) {
-        this.pace = pace;
+    FollowerThrottle(Intervals intervals, Supplier<List<Progress>> followers) {
+        this.intervals = intervals;
         this.followers = followers;
     }
 
@@ -43,7 +43,7 @@ final class FollowerThrottle {
      * @param commitNanos how long a commit takes with no queue
      */
     void onBacklog(long lastIndex, long commitNanos, long now) {
-        long runNanos = 2 * pace.tolerableQueue() + 2 * commitNanos;
+        long runNanos = 2 * intervals.tolerableQueue() + 2 * commitNanos;
         if (drainsThrough == NONE && now - runsFrom >= runNanos) {
             runsFrom = now;
             // The links are idle already during the last commit.
@@ -54,12 +54,12 @@ final class FollowerThrottle {
 
     private boolean isAnyFallingBehind(long now) {
         long due = recent.stream()
-                .takeWhile(commit -> now - commit.at >= 2 * pace.heartbeat())
+                .takeWhile(commit -> now - commit.at >= 2 * intervals.heartbeat())
                 .mapToLong(Commit::index)
                 .max()
                 .orElse(0);
         return followers.get().stream()
-                .filter(follower -> !follower.copying() && now - follower.heardAtNanos() < 2 * pace.heartbeat())
+                .filter(follower -> !follower.copying() && now - follower.heardAtNanos() < 2 * intervals.heartbeat())
                 .anyMatch(follower ->
                         follower.acknowledged() < due && follower.acknowledged() >= recent.getFirst().index);
     }
@@ -67,11 +67,11 @@ final class FollowerThrottle {
     void onCommitted(long index, long now) {
         if (index >= drainsThrough) {
             drainsThrough = NONE;
-            runsFrom = now + Math.min(pauseNanos + (now - runsFrom) / 2, pace.urgent());
+            runsFrom = now + Math.min(pauseNanos + (now - runsFrom) / 2, intervals.urgent());
         }
-        if (recent.isEmpty() || now - recent.getLast().at >= pace.urgent()) {
+        if (recent.isEmpty() || now - recent.getLast().at >= intervals.urgent()) {
             recent.add(new Commit(index, now));
-            recent.removeIf(commit -> now - commit.at > pace.patience());
+            recent.removeIf(commit -> now - commit.at > intervals.patience());
         }
     }
 }

@@ -18,17 +18,17 @@ import org.jspecify.annotations.Nullable;
 public final class LossEvidence {
     private record NotUp(String seat, long from, long until, String how) {}
 
-    private final Context context;
+    private final ClusterContext context;
     private final Peers peers;
     private final Supplier<Testimony> ownTestimony;
-    private final Vacancies vacancies;
+    private final SeatDowntime downtime;
     private long memoryLedAt;
 
-    public LossEvidence(Context context, Peers peers, Supplier<Testimony> ownTestimony) {
+    public LossEvidence(ClusterContext context, Peers peers, Supplier<Testimony> ownTestimony) {
         this.context = context;
         this.peers = peers;
         this.ownTestimony = ownTestimony;
-        this.vacancies = new Vacancies(context, peers);
+        this.downtime = new SeatDowntime(context, peers);
         this.memoryLedAt = context.now();
     }
 
@@ -48,10 +48,10 @@ public final class LossEvidence {
      */
     public @Nullable String find(boolean selfUp, List<String> declared) {
         List<NotUp> stretches = new ArrayList<>();
-        if (!selfUp && !context.roster().names(context.process)) {
+        if (!selfUp && !context.config().names(context.process)) {
             stretches.add(new NotUp(context.name(), context.startedAt, context.now(), "restarted"));
         }
-        for (Vacancies.Vacancy vacancy : vacancies.find(ownTestimony.get())) {
+        for (SeatDowntime.Vacancy vacancy : downtime.find(ownTestimony.get())) {
             stretches.addFirst(new NotUp(vacancy.seat(), vacancy.from(), vacancy.until(), "died"));
         }
         peers.seated().forEach(peer -> addStretches(peer, declared, stretches));
@@ -61,7 +61,7 @@ public final class LossEvidence {
             stretches.stream()
                     .filter(stretch -> stretch.from() <= instant && instant <= stretch.until())
                     .forEach(stretch -> lost.put(stretch.seat(), stretch.how()));
-            if (instant >= context.rosterSince() && !context.roster().hasMajority(seat -> !lost.containsKey(seat))) {
+            if (instant >= context.configSince() && !context.config().hasMajority(seat -> !lost.containsKey(seat))) {
                 return describe(lost);
             }
         }
@@ -73,7 +73,7 @@ public final class LossEvidence {
         // A process that is up stays up. So one that we had heard from before we asked was not up at any time between.
         if (peer.lastBeacon() != null
                 && !peer.up()
-                && peer.standing().epoch() <= context.roster().epoch().number()) {
+                && peer.standing().epoch() <= context.config().epoch().number()) {
             stretches.add(new NotUp(peer.seat, peer.firstHeardAt(), peer.answeredAfter(), "restarted"));
         }
         if (peer.heard()) {

@@ -1,12 +1,12 @@
 package io.twinlog.cluster.membership;
 
 import io.twinlog.cluster.Seat;
-import io.twinlog.cluster.messages.Charter;
+import io.twinlog.cluster.messages.BootstrapConfig;
+import io.twinlog.cluster.messages.ClusterConfig;
 import io.twinlog.cluster.messages.Lineage;
+import io.twinlog.cluster.messages.NodeReport;
+import io.twinlog.cluster.messages.NodeState;
 import io.twinlog.cluster.messages.PeerMessage.Beacon;
-import io.twinlog.cluster.messages.Report;
-import io.twinlog.cluster.messages.Roster;
-import io.twinlog.cluster.messages.Standing;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.raft.Member;
 import java.time.Duration;
@@ -21,9 +21,9 @@ public final class Peer {
     private static final long SLOWEST_HANDSHAKE = Duration.ofSeconds(3).toNanos();
 
     public final String seat;
-    private final Context context;
+    private final ClusterContext context;
     private @Nullable Beacon beacon;
-    private @Nullable Report report;
+    private @Nullable NodeReport report;
     private long firstHeardAt = NEVER;
     private long heardAt = NEVER;
     /** Of the last beacon, believed or not. A new process at another address cannot answer ours, and so is not. */
@@ -41,14 +41,14 @@ public final class Peer {
     /** When it is next sent a beacon. */
     private long beaconDueAt;
 
-    private Lead lead = Lead.NONE;
+    private PeerLead lead = PeerLead.NONE;
 
     public final ProbedPath path = new ProbedPath();
 
     /** When it last said that its machine is too sick to lead. */
     private long sickAt = NEVER;
 
-    Peer(String seat, Context context) {
+    Peer(String seat, ClusterContext context) {
         this.seat = seat;
         this.context = context;
     }
@@ -57,7 +57,7 @@ public final class Peer {
      * Takes a beacon unless it is out of date. Another process replaces the known one only by answering something that
      * we sent after hearing from that one, which proves it to be the later of the two.
      */
-    public boolean take(Beacon next, Report told) {
+    public boolean take(Beacon next, NodeReport told) {
         claimedAddress = next.fromAddress();
         claimedAt = context.now();
         boolean answersUs = next.echoProcess() == context.process.id();
@@ -83,12 +83,12 @@ public final class Peer {
         return true;
     }
 
-    public Report decode(byte[] encoded) {
-        return beacon != null && Arrays.equals(beacon.report(), encoded) ? report() : Report.decode(encoded);
+    public NodeReport decode(byte[] encoded) {
+        return beacon != null && Arrays.equals(beacon.report(), encoded) ? report() : NodeReport.decode(encoded);
     }
 
     void forgetUnlessOf(long clusterId) {
-        Charter theirs = report == null ? null : report.charter();
+        BootstrapConfig theirs = report == null ? null : report.bootstrapConfig();
         if (theirs != null && theirs.clusterId() != clusterId) {
             beacon = null;
             report = null;
@@ -119,7 +119,7 @@ public final class Peer {
 
     /** Whether a node of another cluster answers under this name. */
     public boolean foreign() {
-        return context.now() - foreignAt < context.pace.patience();
+        return context.now() - foreignAt < context.intervals.patience();
     }
 
     /** Notes that a node of another cluster has this seat's name and its very address. */
@@ -133,13 +133,13 @@ public final class Peer {
 
     /** A refused connection only hints that the peer's process is gone, since firewalls refuse connections too. */
     public boolean refusing() {
-        return context.now() - refusedAt < context.pace.patience();
+        return context.now() - refusedAt < context.intervals.patience();
     }
 
     /** Says once that our connections were accepted and nothing has answered: another node may have its old address. */
     public boolean takeSignOfWrongAddress() {
         long unanswered = context.now() - Math.max(connectedAt, answeredAfter);
-        if (connectedAt == NEVER || unanswered < Math.max(SLOWEST_HANDSHAKE, 2 * context.pace.patience())) {
+        if (connectedAt == NEVER || unanswered < Math.max(SLOWEST_HANDSHAKE, 2 * context.intervals.patience())) {
             return false;
         }
         connectedAt = NEVER;
@@ -166,19 +166,19 @@ public final class Peer {
 
     /** Whether it has been heard lately, and since its connection last broke. */
     public boolean heard() {
-        return context.now() - heardAt < context.pace.patience() && heardAt > disconnectedAt;
+        return context.now() - heardAt < context.intervals.patience() && heardAt > disconnectedAt;
     }
 
     /** Whether it has just come within reach. A restart does not count, nor does a beacon between refusals, since both may repeat without end. */
     boolean justReturned() {
-        return context.now() - returnedAt < context.pace.patience() && !refusing();
+        return context.now() - returnedAt < context.intervals.patience() && !refusing();
     }
 
     /** The address that it has lately sent from, if it is answered at another. */
     public Optional<String> otherAddress() {
         return Optional.of(claimedAddress)
-                .filter(own ->
-                        context.now() - claimedAt < context.pace.patience() && !own.equals(context.addressOf(seat)));
+                .filter(own -> context.now() - claimedAt < context.intervals.patience()
+                        && !own.equals(context.addressOf(seat)));
     }
 
     /** Whether its last report still stands. A connection that is made again may lead to another process. */
@@ -188,16 +188,16 @@ public final class Peer {
 
     /** Whether it is heard, and hears us. */
     public boolean inTouch() {
-        return heard() && context.now() - answeredAfter < context.pace.patience();
+        return heard() && context.now() - answeredAfter < context.intervals.patience();
     }
 
     /** Whether the peer is giving up the lead because its machine is sick, or has just done so. */
     public boolean isSick() {
-        return context.now() - sickAt < 2 * context.pace.patience();
+        return context.now() - sickAt < 2 * context.intervals.patience();
     }
 
     public boolean wasSick() {
-        return context.now() - sickAt < context.pace.quarantine();
+        return context.now() - sickAt < context.intervals.quarantine();
     }
 
     /** The highest feature level that its last process said it can follow. */
@@ -206,11 +206,11 @@ public final class Peer {
     }
 
     /** The peer's latest report. This method and those after it need a peer that has been heard at some time. */
-    public Report report() {
+    public NodeReport report() {
         return Objects.requireNonNull(report);
     }
 
-    public Standing standing() {
+    public NodeState standing() {
         return report().standing();
     }
 
@@ -224,7 +224,7 @@ public final class Peer {
 
     /** False for a node of another history too, so that nothing of it is believed. */
     public boolean inOurCluster() {
-        return hasOurCharter() && !hasOtherHistory();
+        return hasOurBootstrapConfig() && !hasOtherHistory();
     }
 
     /** Whether it has committed entries that contradict this node's. Any peer may be asked. */
@@ -235,7 +235,7 @@ public final class Peer {
         Lineage theirs = beacon.lineage();
         boolean eraOfFormerSeats =
                 theirs.era() > Math.max(context.lineage().era(), context.acceptedEra()) && lacksOurSeats();
-        return (eraOfFormerSeats || theirs.contradicts(context.lineage())) && hasOurCharter();
+        return (eraOfFormerSeats || theirs.contradicts(context.lineage())) && hasOurBootstrapConfig();
     }
 
     /** Whether its history lacks our latest change of seats, and that is not among the entries that an era took over. */
@@ -246,52 +246,52 @@ public final class Peer {
         boolean pending = theirs.era() > ours.era()
                 && changedAt > theirs.through()
                 && report().vouching().eraEnds().stream().anyMatch(end -> end.index() >= changedAt);
-        return !pending && changedSeatsWithout(ours, context.roster(), theirs, report().roster());
+        return !pending && changedSeatsWithout(ours, context.config(), theirs, report().config());
     }
 
     /** Whether our history lacks its latest change of seats. */
     public boolean hasSeatsThatWeLack() {
         return changedSeatsWithout(
-                Objects.requireNonNull(beacon).lineage(), report().roster(), context.lineage(), context.roster());
+                Objects.requireNonNull(beacon).lineage(), report().config(), context.lineage(), context.config());
     }
 
     /**
      * A change from before feature level 4 has no mark, and a long lineage loses its start. The first seats show even then,
      * unless a later change has brought them back.
      */
-    private boolean changedSeatsWithout(Lineage one, Roster ones, Lineage other, Roster others) {
+    private boolean changedSeatsWithout(Lineage one, ClusterConfig ones, Lineage other, ClusterConfig others) {
         boolean changedBack =
                 other.seating().index() >= Math.max(1, one.seating().index());
         return one.changedSeatsWithout(other)
                 || (one.isKnown() && other.isKnown() && !hasFirstSeats(ones) && hasFirstSeats(others) && !changedBack);
     }
 
-    private boolean hasFirstSeats(Roster roster) {
-        Charter charter = context.charter();
-        return charter != null
-                && roster.joiners().isEmpty()
-                && Seat.names(roster.seats()).equals(Seat.names(charter.seats()));
+    private boolean hasFirstSeats(ClusterConfig config) {
+        BootstrapConfig bootstrapConfig = context.bootstrapConfig();
+        return bootstrapConfig != null
+                && config.joiners().isEmpty()
+                && Seat.names(config.seats()).equals(Seat.names(bootstrapConfig.seats()));
     }
 
-    /** Takes its roster, unless that may have come from another history. */
-    public void shareRoster() {
+    /** Takes its configuration, unless that may have come from another history. */
+    public void shareConfig() {
         if (inOurCluster() && !report().vouching().hearsay()) {
-            context.learn(report().roster());
+            context.learn(report().config());
         }
     }
 
-    public boolean hasOurCharter() {
-        Charter theirs = report().charter();
+    public boolean hasOurBootstrapConfig() {
+        BootstrapConfig theirs = report().bootstrapConfig();
         return theirs != null && theirs.clusterId() == context.clusterId();
     }
 
     public boolean inOurEpoch() {
-        return inOurCluster() && standing().epoch() == context.roster().epoch().number();
+        return inOurCluster() && standing().epoch() == context.config().epoch().number();
     }
 
-    /** Whether it is up in the epoch of our roster. */
+    /** Whether it is up in the epoch of our configuration. */
     public boolean up() {
-        return context.roster().names(process()) || (inOurEpoch() && standing().up());
+        return context.config().names(process()) || (inOurEpoch() && standing().up());
     }
 
     public void noteSick() {
@@ -307,11 +307,11 @@ public final class Peer {
         beaconDueAt = time;
     }
 
-    public Lead lead() {
+    public PeerLead lead() {
         return lead;
     }
 
-    public void noteLead(Lead measured) {
+    public void noteLead(PeerLead measured) {
         lead = measured;
     }
 }

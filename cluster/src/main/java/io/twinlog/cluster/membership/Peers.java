@@ -21,12 +21,12 @@ public final class Peers {
 
     private static final int MAX_PEERS = 4 * Seat.MAX_SEATS;
 
-    private final Context context;
+    private final ClusterContext context;
     private final Map<String, Peer> peers = new TreeMap<>();
     private List<String> invited = List.of();
     private long invitedUntil;
 
-    public Peers(Context context) {
+    public Peers(ClusterContext context) {
         this.context = context;
     }
 
@@ -45,7 +45,7 @@ public final class Peers {
     /** Treats seats that an order is about to add as learners, for as long as the order is repeated. */
     public void invite(List<String> seats) {
         invited = seats;
-        invitedUntil = context.now() + context.pace.patience();
+        invitedUntil = context.now() + context.intervals.patience();
     }
 
     /**
@@ -75,12 +75,12 @@ public final class Peers {
         return !get(seat.name()).inTouch() && !context.addressOf(seat.name()).equals(seat.address());
     }
 
-    /** The others in the roster. */
+    /** The others in the configuration. */
     public List<Peer> seated() {
-        return others(context.roster().allSeats());
+        return others(context.config().allSeats());
     }
 
-    /** The others in the roster, and those invited. */
+    /** The others in the configuration, and those invited. */
     public List<Peer> expected() {
         return others(seatsAndInvited());
     }
@@ -124,7 +124,7 @@ public final class Peers {
     /** A node that has just started hears the others one by one, and the first may be in another rack. */
     private boolean nearerMayAnswer(Peer found) {
         return !context.racks.isNear(found.seat)
-                && context.now() - found.firstHeardAt() < context.pace.heartbeat()
+                && context.now() - found.firstHeardAt() < context.intervals.heartbeat()
                 && seated().stream().anyMatch(peer -> !peer.inTouch());
     }
 
@@ -145,7 +145,7 @@ public final class Peers {
 
     /** A minority of the seats may be most of those that answer, so the absent ones count against. */
     private boolean agree(long[] clocks) {
-        int half = Math.clamp(context.newestRoster().seats().size() / 2, clocks.length / 2, clocks.length - 1);
+        int half = Math.clamp(context.newestConfig().seats().size() / 2, clocks.length / 2, clocks.length - 1);
         return IntStream.range(half, clocks.length)
                 .anyMatch(last -> clocks[last] - clocks[last - half] <= MOST_SKEW.toMillis());
     }
@@ -161,7 +161,7 @@ public final class Peers {
                 .toArray();
     }
 
-    /** The highest {@link Context#epochAbove} of the nodes in reach. */
+    /** The highest {@link ClusterContext#epochAbove} of the nodes in reach. */
     public long epochAbove() {
         return heard().stream()
                 .map(peer -> peer.report().vouching())
@@ -175,18 +175,18 @@ public final class Peers {
     }
 
     public List<String> seatsAndForeseen() {
-        return Stream.concat(context.roster().allSeats().stream(), context.newestRoster().allSeats().stream())
+        return Stream.concat(context.config().allSeats().stream(), context.newestConfig().allSeats().stream())
                 .distinct()
                 .toList();
     }
 
     /**
-     * The roster's seats, without those that a later roster in the log has dropped. That one need not be committed: it was
+     * The configuration's seats, without those that a later configuration in the log has dropped. That one need not be committed: it was
      * proposed only after both groups had committed voters without them.
      */
     public List<String> seatsNotRemoved() {
-        return context.roster().allSeats().stream()
-                .filter(context.newestRoster().allSeats()::contains)
+        return context.config().allSeats().stream()
+                .filter(context.newestConfig().allSeats()::contains)
                 .toList();
     }
 

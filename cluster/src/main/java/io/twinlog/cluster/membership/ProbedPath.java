@@ -1,7 +1,7 @@
 package io.twinlog.cluster.membership;
 
+import io.twinlog.cluster.messages.HealthReport;
 import io.twinlog.cluster.messages.PeerMessage.ProbeReply;
-import io.twinlog.cluster.messages.Vitals;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +10,7 @@ public final class ProbedPath {
     private static final int MOST_UNANSWERED = 64;
 
     /** Round trips, less the time for which the loop at either end was away. */
-    public final Timings roundTrips = new Timings();
+    public final RecentSamples roundTrips = new RecentSamples();
 
     /** For each unanswered probe, by when it was sent: for how long our own loop has been away since. */
     private final TreeMap<Long, Long> unanswered = new TreeMap<>();
@@ -21,7 +21,7 @@ public final class ProbedPath {
     /** Whether the last large probe has yet to be answered. */
     public boolean owesLargeAnswer;
 
-    private @Nullable Vitals vitals;
+    private @Nullable HealthReport health;
     private long repliedAt = Peer.NEVER;
     private long lastAnswered = Peer.NEVER;
     private long lastAwayNanos;
@@ -57,7 +57,7 @@ public final class ProbedPath {
             settled.forEach((sentAt, away) -> roundTrips.add(now, now - sentAt - away - awayNanos - reply.awayNanos()));
         }
         settled.clear();
-        vitals = reply.vitals();
+        health = reply.health();
         repliedAt = now;
         lastAnswered = reply.sentAt();
         lastAwayNanos = reply.awayNanos();
@@ -70,8 +70,8 @@ public final class ProbedPath {
     }
 
     /** What the peer last said of itself; null if it had too little to go by. */
-    public @Nullable Vitals vitals() {
-        return vitals;
+    public @Nullable HealthReport health() {
+        return health;
     }
 
     public long repliedAt() {

@@ -2,7 +2,7 @@ package io.twinlog.cluster.membership;
 
 import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.cluster.Seat;
-import io.twinlog.cluster.messages.Roster;
+import io.twinlog.cluster.messages.ClusterConfig;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,15 +27,15 @@ public final class Racks {
         return of(seat).equals(own);
     }
 
-    public Map<String, String> named(Roster roster) {
+    public Map<String, String> named(ClusterConfig config) {
         Map<String, String> named = new TreeMap<>();
-        roster.allSeats().stream().filter(seat -> !of(seat).isEmpty()).forEach(seat -> named.put(seat, of(seat)));
+        config.allSeats().stream().filter(seat -> !of(seat).isEmpty()).forEach(seat -> named.put(seat, of(seat)));
         return named;
     }
 
-    public void learn(String seat, String rack, Roster roster) {
+    public void learn(String seat, String rack, ClusterConfig config) {
         if (!rack.equals(bySeat.put(seat, rack)) && bySeat.size() > 4 * Seat.MAX_SEATS) {
-            bySeat.keySet().retainAll(roster.allSeats());
+            bySeat.keySet().retainAll(config.allSeats());
         }
     }
 

@@ -1,6 +1,6 @@
 /**
- * What a node knows of the others, in its {@code Context} and each {@code Peer}; the {@code LossEvidence} of their
- * deaths; and a {@code Group}, which is one Raft log among them.
+ * What a node knows of the others, in its {@code ClusterContext} and each {@code Peer}; the {@code LossEvidence} of their
+ * deaths; and a {@code RaftGroup}, which is one Raft log among them.
  */
 @NullMarked
 package io.twinlog.cluster.membership;

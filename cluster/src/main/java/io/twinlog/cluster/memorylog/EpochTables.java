@@ -2,7 +2,7 @@ package io.twinlog.cluster.memorylog;
 
 import io.twinlog.cluster.MemoryMachine;
 import io.twinlog.cluster.MemoryMachine.CopyPart;
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.messages.Epoch;
 import io.twinlog.cluster.messages.PeerMessage;
 import io.twinlog.cluster.messages.PeerMessage.Stripe;
@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The memory machine of one epoch, and the window of entries that it has applied. */
 public final class EpochTables {
-    private final Context context;
+    private final ClusterContext context;
     private final MemoryMachine machine;
     /** Payloads only. Terms and configurations rarely change, and are kept by the index at which they begin. */
-    private final Window window;
+    private final EntryWindow window;
 
     private final TreeMap<Long, Long> terms = new TreeMap<>();
     private final TreeMap<Long, Configuration> configurations = new TreeMap<>();
@@ -40,10 +40,10 @@ public final class EpochTables {
     /** A copy is taken to go on for this long after a part was read. That also covers its asker's joining the log. */
     private long givesCopyUntil;
 
-    public EpochTables(Context context, MemoryMachine machine) {
+    public EpochTables(ClusterContext context, MemoryMachine machine) {
         this.context = context;
         this.machine = machine;
-        this.window = new Window(context.settings.sizes().windowBytes());
+        this.window = new EntryWindow(context.settings.sizes().windowBytes());
     }
 
     public long epoch() {
@@ -90,7 +90,7 @@ public final class EpochTables {
     public void distrust() {
         whole = false;
         generation++;
-        machine.clear(history, Objects.requireNonNull(context.charter()).hashSeed());
+        machine.clear(history, Objects.requireNonNull(context.bootstrapConfig()).hashSeed());
     }
 
     /** @param last whether no stripe has more parts to come */
@@ -117,7 +117,7 @@ public final class EpochTables {
 
     /** Has the window keep large entries for a while, for a node that is taking a copy. */
     void noteCopy() {
-        givesCopyUntil = context.now() + context.pace.patience();
+        givesCopyUntil = context.now() + context.intervals.patience();
     }
 
     boolean isLarge(Entry entry) {
@@ -197,7 +197,7 @@ public final class EpochTables {
         terms.put(applied, appliedTerm);
         configurations.clear();
         configurations.put(applied, configuration);
-        machine.clear(history, Objects.requireNonNull(context.charter()).hashSeed());
+        machine.clear(history, Objects.requireNonNull(context.bootstrapConfig()).hashSeed());
     }
 
     private <T> void remember(NavigableMap<Long, T> history, T value) {

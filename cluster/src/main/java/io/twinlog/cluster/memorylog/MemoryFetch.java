@@ -1,6 +1,6 @@
 package io.twinlog.cluster.memorylog;
 
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.messages.PeerMessage.Declined;
 import io.twinlog.cluster.messages.PeerMessage.Part;
 import io.twinlog.cluster.messages.PeerMessage.Place;
@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 public final class MemoryFetch {
     private static final Logger LOG = NodeLog.of(MemoryFetch.class);
 
-    private final Context context;
+    private final ClusterContext context;
     private final EpochTables tables;
     private final Supplier<List<String>> sources;
     private final long atLeast;
@@ -37,7 +37,8 @@ public final class MemoryFetch {
      * @param sources the addresses of the nodes that may be asked now
      * @param atLeast the lowest index at which a copy is of use
      */
-    public MemoryFetch(Context context, EpochTables tables, Supplier<List<String>> sources, Place from, long atLeast) {
+    public MemoryFetch(
+            ClusterContext context, EpochTables tables, Supplier<List<String>> sources, Place from, long atLeast) {
         this.context = context;
         this.tables = tables;
         this.sources = sources;
@@ -134,7 +135,7 @@ public final class MemoryFetch {
         }
         int count = Math.min(Stripe.MOST, sources.get().size());
         // A node that has just started hears the others one by one.
-        if (count == Stripe.MOST || (count > 1 && context.now() - copyBegunAt > context.pace.heartbeat())) {
+        if (count == Stripe.MOST || (count > 1 && context.now() - copyBegunAt > context.intervals.heartbeat())) {
             stripes = IntStream.range(0, count)
                     .mapToObj(n ->
                             new StripeFetch(context, new Place(place.after(), place.cursor(), new Stripe(n, count))))

@@ -1,8 +1,8 @@
 package io.twinlog.cluster.memorylog;
 
-import io.twinlog.cluster.membership.Context;
-import io.twinlog.cluster.membership.Group;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peers;
+import io.twinlog.cluster.membership.RaftGroup;
 import io.twinlog.cluster.messages.Epoch;
 import io.twinlog.cluster.messages.PeerMessage.Place;
 import io.twinlog.ports.NodeLog;
@@ -20,8 +20,8 @@ import org.slf4j.Logger;
 public final class MemoryMember {
     private static final Logger LOG = NodeLog.of(MemoryMember.class);
 
-    public final Group group;
-    private final Context context;
+    public final RaftGroup group;
+    private final ClusterContext context;
     private final Peers peers;
     private final EpochTables tables;
     private final MemoryLog storage;
@@ -30,13 +30,13 @@ public final class MemoryMember {
     private boolean everLed;
 
     /** The tables must be about to begin the epoch. */
-    public MemoryMember(Context context, Peers peers, EpochTables tables, Epoch epoch) {
+    public MemoryMember(ClusterContext context, Peers peers, EpochTables tables, Epoch epoch) {
         this.context = context;
         this.peers = peers;
         this.tables = tables;
         RaftLog log = new RaftLog(Position.START, epoch.voters(), List.of());
         this.storage = new MemoryLog(tables, this::congested);
-        this.group = new Group(context, epoch.number(), context.process, Ballot.NONE, log, storage);
+        this.group = new RaftGroup(context, epoch.number(), context.process, Ballot.NONE, log, storage);
         this.up = epoch.voters().contains(context.process);
         if (!up) {
             // A new member always takes a copy. That is never much slower than replaying the window, and saves asking

@@ -1,7 +1,7 @@
 package io.twinlog.cluster.memorylog;
 
-import io.twinlog.cluster.membership.Context;
-import io.twinlog.cluster.messages.Charter;
+import io.twinlog.cluster.membership.ClusterContext;
+import io.twinlog.cluster.messages.BootstrapConfig;
 import io.twinlog.cluster.messages.PeerMessage.Declined;
 import io.twinlog.cluster.messages.PeerMessage.News;
 import io.twinlog.cluster.messages.PeerMessage.Pull;
@@ -34,14 +34,14 @@ public final class MemorySource {
     private static final int REPLICAS_PER_REPLICA = 3;
     private static final int MAX_STREAMS = 64;
 
-    private final Context context;
+    private final ClusterContext context;
     private final EpochTables tables;
     private final Origin origin;
     private final Map<String, PullStream> streams = new LinkedHashMap<>();
     /** When each replica that this node feeds last pulled. */
     private final Map<String, Long> replicas = new TreeMap<>();
 
-    public MemorySource(Context context, EpochTables tables, Origin origin) {
+    public MemorySource(ClusterContext context, EpochTables tables, Origin origin) {
         this.context = context;
         this.tables = tables;
         this.origin = origin;
@@ -50,18 +50,19 @@ public final class MemorySource {
     public void onPull(String from, Pull pull) {
         context.meet(from, pull.fromAddress());
         context.levels.notePuller(from, pull.highestLevel());
-        Charter charter = context.charter();
-        // Before the first epoch the charter may be on one disk alone, and a replica would hold to it for good.
-        if (charter != null
+        BootstrapConfig bootstrapConfig = context.bootstrapConfig();
+        // Before the first epoch the bootstrap configuration may be on one disk alone, and a replica would hold to it
+        // for good.
+        if (bootstrapConfig != null
                 && tables.epoch() != 0
                 && pull.replica()
-                && pull.revision() < context.roster().revision()) {
-            sendNews(from, charter);
-        } else if (charter != null && hasUnknownEpoch(pull)) {
+                && pull.revision() < context.config().revision()) {
+            sendNews(from, bootstrapConfig);
+        } else if (bootstrapConfig != null && hasUnknownEpoch(pull)) {
             decline(from, pull, null);
             // Without a lock manager, this node may only be behind.
             if (!origin.lockManager().isEmpty()) {
-                sendNews(from, charter);
+                sendNews(from, bootstrapConfig);
             }
         } else if (!tables.whole() || pull.epoch() != tables.epoch() || streams.size() >= MAX_STREAMS) {
             decline(from, pull, null);
@@ -82,11 +83,11 @@ public final class MemorySource {
 
     private boolean hasUnknownEpoch(Pull pull) {
         return pull.epochPrint() != 0
-                && pull.epochPrint() != context.roster().epoch().fingerprint();
+                && pull.epochPrint() != context.config().epoch().fingerprint();
     }
 
-    private void sendNews(String to, Charter charter) {
-        context.send(to, Lane.BULK, new News(charter, context.roster(), context.racks.named(context.roster())));
+    private void sendNews(String to, BootstrapConfig bootstrapConfig) {
+        context.send(to, Lane.BULK, new News(bootstrapConfig, context.config(), context.racks.named(context.config())));
     }
 
     /** Answers what can be answered, and returns when it next has work. */
@@ -111,7 +112,7 @@ public final class MemorySource {
     }
 
     private boolean admitReplica(String name, Pull pull) {
-        replicas.values().removeIf(pulledAt -> context.now() - pulledAt > context.pace.patience());
+        replicas.values().removeIf(pulledAt -> context.now() - pulledAt > context.intervals.patience());
         if (!origin.willFeedReplicas() || origin.upstream().contains(name)) {
             replicas.remove(name);
             decline(name, pull, null);

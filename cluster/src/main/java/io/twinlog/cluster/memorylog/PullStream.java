@@ -1,7 +1,7 @@
 package io.twinlog.cluster.memorylog;
 
 import io.twinlog.cluster.MemoryMachine.CopyPart;
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.messages.PeerMessage;
 import io.twinlog.cluster.messages.PeerMessage.Declined;
 import io.twinlog.cluster.messages.PeerMessage.Place;
@@ -27,7 +27,7 @@ final class PullStream {
     private static final long NO_WORK = Long.MAX_VALUE;
 
     final String asker;
-    private final Context context;
+    private final ClusterContext context;
     private final EpochTables tables;
     private final MemorySource.Origin origin;
     private final Pull first;
@@ -43,7 +43,7 @@ final class PullStream {
     private @Nullable CopyPart part;
     private boolean ended;
 
-    PullStream(Context context, EpochTables tables, MemorySource.Origin origin, String asker, Pull pull) {
+    PullStream(ClusterContext context, EpochTables tables, MemorySource.Origin origin, String asker, Pull pull) {
         this.context = context;
         this.tables = tables;
         this.origin = origin;
@@ -53,8 +53,8 @@ final class PullStream {
         this.generation = tables.generation();
         this.place = pull.place();
         this.taken = pull.taken();
-        long silence = Math.min(context.pace.silence(), pull.silence());
-        this.giveUpAt = context.now() + (place.cursor() == null ? silence : context.pace.patience());
+        long silence = Math.min(context.intervals.silence(), pull.silence());
+        this.giveUpAt = context.now() + (place.cursor() == null ? silence : context.intervals.patience());
     }
 
     boolean ended() {
@@ -73,7 +73,7 @@ final class PullStream {
         }
         for (; taken < pull.taken(); taken++) {
             inFlight.pollFirst();
-            giveUpAt = context.now() + context.pace.patience();
+            giveUpAt = context.now() + context.intervals.patience();
         }
         return true;
     }

@@ -1,6 +1,6 @@
 package io.twinlog.cluster.memorylog;
 
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.messages.PeerMessage.Declined;
 import io.twinlog.cluster.messages.PeerMessage.Part;
 import io.twinlog.cluster.messages.PeerMessage.Place;
@@ -17,7 +17,7 @@ final class StripeFetch {
     /** A replica that was sent on to this many others without an answer probably cannot reach any. */
     private static final int MOST_VAIN_REFERRALS = 3;
 
-    private final Context context;
+    private final ClusterContext context;
     private final ArrayDeque<Pulled> waiting = new ArrayDeque<>();
 
     @Nullable
@@ -38,7 +38,7 @@ final class StripeFetch {
 
     private int vainReferrals;
 
-    StripeFetch(Context context, Place from) {
+    StripeFetch(ClusterContext context, Place from) {
         this.context = context;
         this.place = from;
         restart(0);
@@ -107,7 +107,7 @@ final class StripeFetch {
             turnTo(null);
         } else if (first.to().cursor() == null) {
             // A short pause lets entries gather, so that a busy source is not woken for each.
-            restart(place.after() >= first.applied() ? context.pace.notice() : 0);
+            restart(place.after() >= first.applied() ? context.intervals.notice() : 0);
         }
         if (!waiting.isEmpty()) {
             // Nothing is ever taken from an empty reply.
@@ -129,7 +129,7 @@ final class StripeFetch {
 
     void turnTo(@Nullable String next) {
         source = next;
-        restart(next == null ? context.pace.urgent() : 0);
+        restart(next == null ? context.intervals.urgent() : 0);
     }
 
     void restart(long pause) {
@@ -154,9 +154,10 @@ final class StripeFetch {
             restart(0);
         }
         asked = source != null;
-        askAt = now + (asked ? context.pace.patience() : context.pace.urgent());
+        askAt = now + (asked ? context.intervals.patience() : context.intervals.urgent());
         if (source != null) {
-            long revision = context.charter() == null ? -1 : context.roster().revision();
+            long revision =
+                    context.bootstrapConfig() == null ? -1 : context.config().revision();
             context.sendTo(
                     source,
                     Lane.CONTROL,
@@ -172,9 +173,9 @@ final class StripeFetch {
                             context.levels.highestWithPullers(),
                             vainReferrals >= MOST_VAIN_REFERRALS,
                             context.settings.replica()
-                                    ? context.roster().epoch().fingerprint()
+                                    ? context.config().epoch().fingerprint()
                                     : 0,
-                            context.pace.silence()));
+                            context.intervals.silence()));
         }
         return askAt;
     }

@@ -6,7 +6,7 @@ public enum DiskPhase {
     OPENING,
     /** It has never belonged to a cluster, and may found one. */
     BLANK,
-    /** It lost its content, and waits to hear of its cluster. Or it is storing the charter of the one that it found. */
+    /** It lost its content, and waits to hear of its cluster. Or it is storing the bootstrap configuration of the one that it found. */
     ORPHANED,
     /** It waits for other nodes to show what it may have forgotten, or is known to be an old copy. */
     CHECKING,

@@ -8,12 +8,12 @@ import java.util.stream.Stream;
 
 /**
  * Tells the histories of two disk logs apart, even if they have the same terms. It lists the latest committed entries that
- * amend the roster. A history that goes on from restarted nodes begins with such an entry, which names their new processes.
+ * amend the configuration. A history that goes on from restarted nodes begins with such an entry, which names their new processes.
  *
  * @param era that of the log's last entry
  * @param marks every amendment after the first mark, which only says where the list begins. Empty if nothing is known
  * @param through the last entry that the list covers
- * @param seating the last amendment of a roster whose seats were changing, however long ago
+ * @param seating the last amendment of a configuration whose seats were changing, however long ago
  * @param seatings like {@code marks}, but it never drops one, and gains only those that were the {@code seating}
  */
 public record Lineage(long era, List<Mark> marks, long through, Mark seating, List<Mark> seatings) {
@@ -68,8 +68,8 @@ public record Lineage(long era, List<Mark> marks, long through, Mark seating, Li
                 .min();
     }
 
-    /** Whether the other history has this one's latest roster too. */
-    public boolean sharesRosterWith(Lineage other) {
+    /** Whether the other history has this one's latest configuration too. */
+    public boolean sharesConfigWith(Lineage other) {
         return marks.size() <= 1 || other.marks.contains(marks.getLast());
     }
 

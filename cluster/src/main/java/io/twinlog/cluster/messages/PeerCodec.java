@@ -1,6 +1,6 @@
 package io.twinlog.cluster.messages;
 
-import io.twinlog.cluster.OrderResult;
+import io.twinlog.cluster.AdminResult;
 import io.twinlog.cluster.Seat;
 import io.twinlog.cluster.messages.PeerMessage.BadCheckpoint;
 import io.twinlog.cluster.messages.PeerMessage.Beacon;
@@ -107,8 +107,8 @@ public final class PeerCodec {
                 Optionals.write(m.askInstead(), PeerCodec::writeString, out);
             }
             case News m -> {
-                m.charter().write(out.writeByte(NEWS));
-                m.roster().write(out);
+                m.bootstrapConfig().write(out.writeByte(NEWS));
+                m.config().write(out);
                 out.writeVarLong(m.racks().size());
                 m.racks().forEach((seat, rack) -> out.writeString(seat).writeString(rack));
             }
@@ -166,7 +166,7 @@ public final class PeerCodec {
                         .writeLong(m.sentAt())
                         .writeBoolean(m.timed())
                         .writeVarLong(m.awayNanos());
-                Optionals.write(m.vitals(), Vitals::write, out);
+                Optionals.write(m.health(), HealthReport::write, out);
             }
         }
         return parts.finish();
@@ -228,7 +228,7 @@ public final class PeerCodec {
                         ToldSilence.read(in));
             case PULLED, STRIPED_PULLED -> readPulled(in, kind == STRIPED_PULLED);
             case DECLINED -> new Declined(in.readLong(), in.readBoolean(), Optionals.read(in, PeerCodec::readAddress));
-            case NEWS -> new News(Charter.read(in), Roster.read(in), readRacks(in));
+            case NEWS -> new News(BootstrapConfig.read(in), ClusterConfig.read(in), readRacks(in));
             case CHECKPOINT_PULL ->
                 new CheckpointPull(in.readLong(), in.readVarLong(), in.readVarInt(), in.readRaw(in.remaining()));
             case CHECKPOINT_PART ->
@@ -246,14 +246,15 @@ public final class PeerCodec {
                         Seat.checkedList(in.readList(Seat::read)),
                         in.hasRemaining() ? in.readList(ByteSource::readString) : List.of());
             case ORDER_REPLY ->
-                new OrderReply(in.readLong(), in.readBoolean(), new OrderResult(in.readBoolean(), in.readString()));
+                new OrderReply(in.readLong(), in.readBoolean(), new AdminResult(in.readBoolean(), in.readString()));
             case LARGE_PROBE -> new LargeProbe(in.readLong(), in.readBoolean(), in.readBytes());
             case LINK_TRIAL -> new LinkTrial(in.readVarInt(), in.readVarLong());
             case BAD_CHECKPOINT -> new BadCheckpoint();
             case WARM_UP -> new WarmUp();
             case PROBE -> new Probe(in.readLong(), in.readBoolean(), in.readBoolean(), in.readBoolean());
             case PROBE_REPLY ->
-                new ProbeReply(in.readLong(), in.readBoolean(), in.readVarLong(), Optionals.read(in, Vitals::read));
+                new ProbeReply(
+                        in.readLong(), in.readBoolean(), in.readVarLong(), Optionals.read(in, HealthReport::read));
             default -> throw new MalformedException("no peer message " + kind);
         };
     }

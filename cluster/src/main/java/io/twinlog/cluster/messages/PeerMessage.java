@@ -1,6 +1,6 @@
 package io.twinlog.cluster.messages;
 
-import io.twinlog.cluster.OrderResult;
+import io.twinlog.cluster.AdminResult;
 import io.twinlog.cluster.Seat;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.MalformedException;
@@ -24,7 +24,7 @@ public sealed interface PeerMessage {
      * echoAt}, if the receiver is the process {@code echoProcess}.
      *
      * @param witnessedBoot the receiver's boot that the sender has checked and flushed, or zero
-     * @param report a {@link Report}, which is decoded only when it has changed: that is most of what an idle node does
+     * @param report a {@link NodeReport}, which is decoded only when it has changed: that is most of what an idle node does
      * @param lineage from feature level 4, and only until the two nodes are seen to follow one history
      */
     record Beacon(
@@ -87,7 +87,7 @@ public sealed interface PeerMessage {
      *
      * @param stream new whenever the asker wants the source to go back to the given place
      * @param taken how many replies of this stream the asker has taken
-     * @param revision of the asker's roster, or -1 if it has none; a replica that is behind is sent {@link News}
+     * @param revision of the asker's configuration, or -1 if it has none; a replica that is behind is sent {@link News}
      * @param atLeast how far the source must have applied
      * @param highestLevel the highest feature level that the asker, and every replica below it, can follow
      * @param insists whether the asker is a replica that was sent on to others in vain, and must not be sent on again
@@ -138,7 +138,8 @@ public sealed interface PeerMessage {
     record Declined(long stream, boolean gone, @Nullable String askInstead) implements PeerMessage {}
 
     /** @param racks by seat */
-    record News(Charter charter, Roster roster, Map<String, String> racks) implements PeerMessage {}
+    record News(BootstrapConfig bootstrapConfig, ClusterConfig config, Map<String, String> racks)
+            implements PeerMessage {}
 
     /**
      * Part zero of an unknown id makes a checkpoint, which must have applied at least the given entry.
@@ -167,7 +168,7 @@ public sealed interface PeerMessage {
      */
     record ChangeSeats(long id, List<String> from, List<Seat> seats, List<String> staying) implements Order {}
 
-    record OrderReply(long id, boolean finished, OrderResult result) implements PeerMessage {}
+    record OrderReply(long id, boolean finished, AdminResult result) implements PeerMessage {}
 
     /**
      * Is answered at once; see {@link Probes}.
@@ -186,7 +187,7 @@ public sealed interface PeerMessage {
             long sentAt,
             boolean timed,
             long awayNanos,
-            @Nullable Vitals vitals) implements PeerMessage {}
+            @Nullable HealthReport health) implements PeerMessage {}
 
     /** A probe that fills whole packets, as entries do, or the answer to one. From feature level 3. */
     record LargeProbe(long sentAt, boolean answer, byte[] padding) implements PeerMessage {}

@@ -11,11 +11,11 @@ import java.util.List;
  * @param confirmed whether the disk is known to have forgotten nothing. Only then can it vouch for another.
  * @param speaksForMajority whether the sender leads, and a majority of confirmed disks has stored all that it has committed
  * @param trustsDisks whether the sender runs with {@code --trust-disks}
- * @param hearsay whether the sender has its roster only from others. Its lineage then says nothing of that roster
+ * @param hearsay whether the sender has its configuration only from others. Its lineage then says nothing of that configuration
  * @param wantedEntry an index that the leader's log must reach before this disk's doubt can end, or zero
  * @param eraEnds the last entry of the sender's log before each era that it has entered
  * @param wallMillis the sender's clock while it knows no lock manager, and otherwise zero
- * @param forgottenEpoch the highest epoch that the sender's machine or operator has known, or zero if its roster says as much
+ * @param forgottenEpoch the highest epoch that the sender's machine or operator has known, or zero if its configuration says as much
  * @param boundsEpochs whether an operator has told the sender the highest epoch that was used
  * @param damaged whether the disk gives up its vote as soon as the others can spare it
  */

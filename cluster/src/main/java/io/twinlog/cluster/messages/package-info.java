@@ -1,6 +1,6 @@
 /**
- * What nodes tell each other and enter in the disk log, and its encoding: {@code PeerMessage}, {@code Report} and the
- * {@code Roster}.
+ * What nodes tell each other and enter in the disk log, and its encoding: {@code PeerMessage}, {@code NodeReport} and the
+ * {@code ClusterConfig}.
  */
 @NullMarked
 package io.twinlog.cluster.messages;

@@ -1,5 +1,6 @@
 package io.twinlog.cluster.roles;
 
+import io.twinlog.cluster.AdminResult;
 import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.cluster.ClusterStatus;
 import io.twinlog.cluster.DiskMachine;
@@ -7,15 +8,15 @@ import io.twinlog.cluster.FeatureStatus;
 import io.twinlog.cluster.LogFlow;
 import io.twinlog.cluster.Logs;
 import io.twinlog.cluster.MemoryMachine;
-import io.twinlog.cluster.OrderResult;
 import io.twinlog.cluster.Seat;
 import io.twinlog.cluster.disklog.DiskTables;
 import io.twinlog.cluster.disklog.Era;
-import io.twinlog.cluster.membership.Context;
-import io.twinlog.cluster.membership.Group;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peer;
+import io.twinlog.cluster.membership.RaftGroup;
 import io.twinlog.cluster.memorylog.EpochTables;
 import io.twinlog.cluster.memorylog.MemorySource;
+import io.twinlog.cluster.messages.NodeReport;
 import io.twinlog.cluster.messages.PeerCodec;
 import io.twinlog.cluster.messages.PeerMessage;
 import io.twinlog.cluster.messages.PeerMessage.Beacon;
@@ -26,7 +27,6 @@ import io.twinlog.cluster.messages.PeerMessage.EngineNote;
 import io.twinlog.cluster.messages.PeerMessage.News;
 import io.twinlog.cluster.messages.PeerMessage.Order;
 import io.twinlog.cluster.messages.PeerMessage.Pull;
-import io.twinlog.cluster.messages.Report;
 import io.twinlog.cluster.messages.UnreadableEntryException;
 import io.twinlog.ports.Lane;
 import io.twinlog.ports.LifelineEnd;
@@ -56,7 +56,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     private static final Duration CHANGE_SEATS_LIMIT = Duration.ofSeconds(60);
     private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
-    private final Context context;
+    private final ClusterContext context;
     private final MemoryMachine memoryMachine;
     private final EpochTables tables;
     private final Participant participant;
@@ -72,7 +72,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     private long explainAgainAt;
 
     public Cluster(ClusterSettings settings, Ports ports, DiskMachine diskMachine, MemoryMachine memoryMachine) {
-        this.context = new Context(settings, ports);
+        this.context = new ClusterContext(settings, ports);
         this.memoryMachine = memoryMachine;
         this.tables = new EpochTables(context, memoryMachine);
         this.participant =
@@ -83,7 +83,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     /** Applies, sends and times out whatever is due. Returns the nanoseconds until it next has work. */
     public long poll() {
         if (halted != null) {
-            return context.pace.calm();
+            return context.intervals.calm();
         }
         try {
             long next = Math.min(participant.poll(), source.poll());
@@ -108,7 +108,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     }
 
     /**
-     * The id that clients are told, and hold the cluster to. It is zero at first, while the charter may
+     * The id that clients are told, and hold the cluster to. It is zero at first, while the bootstrap configuration may
      * be on one disk alone, and be lost with it, and while the cluster may be one of an older release.
      */
     public long clusterId() {
@@ -116,8 +116,8 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     }
 
     /** Changes with each new epoch and each change of the seats. */
-    public long rosterRevision() {
-        return context.newestRoster().revision();
+    public long configRevision() {
+        return context.newestConfig().revision();
     }
 
     @Override
@@ -127,7 +127,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     @Override
     public List<Seat> seats() {
-        return context.newestRoster().allSeats().stream()
+        return context.newestConfig().allSeats().stream()
                 .map(seat -> new Seat(seat, context.addressOf(seat)))
                 .toList();
     }
@@ -208,32 +208,32 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     }
 
     /** Takes the operator's word that silent seats have lost their memory. If that loses the majority, the epoch ends. */
-    public void declareLost(List<String> seats, Consumer<OrderResult> done) {
+    public void declareLost(List<String> seats, Consumer<AdminResult> done) {
         declareLost(seats, 0, done);
     }
 
     /** @param epochAbove the highest epoch that the operator knows to have been used, or zero */
-    public void declareLost(List<String> seats, long epochAbove, Consumer<OrderResult> done) {
-        long epoch = context.roster().epoch().number();
+    public void declareLost(List<String> seats, long epochAbove, Consumer<AdminResult> done) {
+        long epoch = context.config().epoch().number();
         order(new DeclareLost(context.newId(), epoch, seats, epochAbove), DECLARE_LOST_LIMIT, result -> {
-            long reached = context.roster().epoch().number();
+            long reached = context.config().epoch().number();
             boolean namedEpochGoesOn = reached == epochAbove && reached == epoch;
             if (result.done() && reached <= epochAbove && !namedEpochGoesOn) {
-                done.accept(new OrderResult(
+                done.accept(new AdminResult(
                         false, true, "the cluster went on before it heard of --epoch-above, in epoch " + reached));
                 return;
             }
             if (result.done() && hasBegunEraSince(epoch)) {
                 done.accept(
-                        new OrderResult(
+                        new AdminResult(
                                 true,
                                 result.message()
                                         + ". If the cluster has credentials, only the root token works until you run 'twinlog credentials confirm'"));
                 return;
             }
-            if (!result.done() && !context.roster().hasMajority(seat -> !seats.contains(seat))) {
+            if (!result.done() && !context.config().hasMajority(seat -> !seats.contains(seat))) {
                 done.accept(
-                        new OrderResult(
+                        new AdminResult(
                                 false,
                                 "the other seats are no majority, so they cannot go on. Bring seats back, or see: twinlog recover"));
                 return;
@@ -242,16 +242,16 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         });
     }
 
-    private OrderResult withStatus(OrderResult result) {
+    private AdminResult withStatus(AdminResult result) {
         String wait = result.done() ? "" : participant.waitingFor();
         return wait.isEmpty()
                 ? result
-                : new OrderResult(false, result.underWay(), result.message() + ". Status: " + wait);
+                : new AdminResult(false, result.underWay(), result.message() + ". Status: " + wait);
     }
 
     private boolean hasBegunEraSince(long epoch) {
-        return context.roster().epoch().number() > epoch
-                && context.roster().epoch().cause().equals(Era.CAUSE);
+        return context.config().epoch().number() > epoch
+                && context.config().epoch().cause().equals(Era.CAUSE);
     }
 
     /** Tells a seat that was removed from a name that is mistyped, as far as this node remembers. */
@@ -260,20 +260,20 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     }
 
     /** Makes these the cluster's seats. New ones must be running. A known name with a new address moves that seat. */
-    public void changeSeats(List<Seat> seats, Consumer<OrderResult> done) {
-        changeSeats(Seat.names(context.newestRoster().seats()), seats, List.of(), done);
+    public void changeSeats(List<Seat> seats, Consumer<AdminResult> done) {
+        changeSeats(Seat.names(context.newestConfig().seats()), seats, List.of(), done);
     }
 
     /**
      * @param from the seats that the list was worked out from. The order fails if another has changed them since
      * @param staying those that keep their addresses, whatever the list says
      */
-    public void changeSeats(List<String> from, List<Seat> seats, List<String> staying, Consumer<OrderResult> done) {
+    public void changeSeats(List<String> from, List<Seat> seats, List<String> staying, Consumer<AdminResult> done) {
         List<Seat> checked;
         try {
             checked = Seat.checkedList(seats);
         } catch (IllegalArgumentException invalid) {
-            done.accept(new OrderResult(false, String.valueOf(invalid.getMessage())));
+            done.accept(new AdminResult(false, String.valueOf(invalid.getMessage())));
             return;
         }
         order(
@@ -300,8 +300,8 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         if (!(participant instanceof SeatedNode node)) {
             return false;
         }
-        Group group = node.members.diskGroup();
-        return group != null && group.raft.wasHandedTheLead() && !node.steward.hasResetIn(group.raft.term());
+        RaftGroup group = node.members.diskGroup();
+        return group != null && group.raft.wasHandedTheLead() && !node.reconfigurator.hasResetIn(group.raft.term());
     }
 
     @Override
@@ -338,7 +338,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     /** The index of the last memory entry appended here, Raft's own included. */
     public long lastMemoryIndex() {
-        Group group = participant instanceof SeatedNode node ? node.members.memoryGroup() : null;
+        RaftGroup group = participant instanceof SeatedNode node ? node.members.memoryGroup() : null;
         return Math.max(tables.applied(), group == null ? 0 : group.raft.log().lastIndex());
     }
 
@@ -361,16 +361,16 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     public long smallestTableLimit(long usedBytes) {
         return reportsOfOthers()
                 .filter(report -> report.standing().memoryWhole() || Logs.canHold(report.tableLimitBytes(), usedBytes))
-                .mapToLong(Report::tableLimitBytes)
+                .mapToLong(NodeReport::tableLimitBytes)
                 .reduce(tables.limitBytes(), Math::min);
     }
 
     @Override
     public long largestTableLimit() {
-        return reportsOfOthers().mapToLong(Report::tableLimitBytes).reduce(tables.limitBytes(), Math::max);
+        return reportsOfOthers().mapToLong(NodeReport::tableLimitBytes).reduce(tables.limitBytes(), Math::max);
     }
 
-    private Stream<Report> reportsOfOthers() {
+    private Stream<NodeReport> reportsOfOthers() {
         List<Peer> others = participant instanceof SeatedNode node ? node.peers.expected() : List.of();
         return others.stream().filter(peer -> peer.lastBeacon() != null).map(Peer::report);
     }
@@ -393,7 +393,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         }
         // Every refused request asks, and there are most of them when the node can least afford it.
         if (context.now() >= explainAgainAt) {
-            explainAgainAt = context.now() + context.pace.notice();
+            explainAgainAt = context.now() + context.intervals.notice();
             explanation = participant.waitingFor();
             if (!explanation.isEmpty() && !context.levels.obstacle().isEmpty()) {
                 explanation = context.levels.obstacle();
@@ -480,7 +480,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     @Override
     public void onLifelineEnded(long process, LifelineEnd end) {
         if (participant instanceof SeatedNode node) {
-            node.deathWatch.onLifelineEnded(process, end);
+            node.crashDetector.onLifelineEnded(process, end);
         }
     }
 
@@ -523,7 +523,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         }
     }
 
-    private void order(Order order, Duration timeLimit, Consumer<OrderResult> done) {
+    private void order(Order order, Duration timeLimit, Consumer<AdminResult> done) {
         if (participant instanceof SeatedNode node && order instanceof DeclareLost lost) {
             node.orders.add(
                     order,
@@ -533,7 +533,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         } else if (participant instanceof SeatedNode node && context.founded()) {
             node.orders.add(order, () -> false, timeLimit, done);
         } else {
-            done.accept(new OrderResult(false, "give this order to a node that has a seat in a running cluster"));
+            done.accept(new AdminResult(false, "give this order to a node that has a seat in a running cluster"));
         }
     }
 

@@ -2,7 +2,7 @@ package io.twinlog.cluster.roles;
 
 import io.twinlog.cluster.Seat;
 import io.twinlog.cluster.disklog.Era;
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.Peers;
 import io.twinlog.cluster.messages.DiskPhase;
@@ -20,7 +20,7 @@ final class DiskWaits {
     private final String self;
     private final Peers peers;
 
-    DiskWaits(Context context, SeatedNode node) {
+    DiskWaits(ClusterContext context, SeatedNode node) {
         self = context.name();
         bySeat.put(self, node.disk.testimony());
         peers = node.peers;

@@ -3,19 +3,19 @@ package io.twinlog.cluster.roles;
 import io.twinlog.cluster.Seat;
 import io.twinlog.cluster.disklog.Era;
 import io.twinlog.cluster.disklog.Witness;
-import io.twinlog.cluster.membership.Context;
-import io.twinlog.cluster.membership.DeathWatch;
-import io.twinlog.cluster.membership.Lead;
-import io.twinlog.cluster.membership.Pace;
+import io.twinlog.cluster.membership.ClusterContext;
+import io.twinlog.cluster.membership.CrashDetector;
+import io.twinlog.cluster.membership.Intervals;
 import io.twinlog.cluster.membership.Peer;
+import io.twinlog.cluster.membership.PeerLead;
 import io.twinlog.cluster.membership.Peers;
 import io.twinlog.cluster.messages.Departure;
 import io.twinlog.cluster.messages.DiskPhase;
 import io.twinlog.cluster.messages.Lineage;
+import io.twinlog.cluster.messages.NodeReport;
+import io.twinlog.cluster.messages.NodeState;
 import io.twinlog.cluster.messages.PeerMessage.Beacon;
 import io.twinlog.cluster.messages.PeerMessage.WarmUp;
-import io.twinlog.cluster.messages.Report;
-import io.twinlog.cluster.messages.Standing;
 import io.twinlog.ports.Lane;
 import io.twinlog.ports.NodeLog;
 import io.twinlog.protocol.MalformedException;
@@ -31,19 +31,24 @@ import org.slf4j.Logger;
 final class Gossip {
     private static final Logger LOG = NodeLog.of(Gossip.class);
 
-    private final Context context;
+    private final ClusterContext context;
     private final Peers peers;
     private final Witness witness;
-    private final DeathWatch deathWatch;
-    private final Supplier<Report> ownReport;
+    private final CrashDetector crashDetector;
+    private final Supplier<NodeReport> ownReport;
     private final Map<String, Long> unansweredSince = new HashMap<>();
-    private @Nullable Standing announced;
+    private @Nullable NodeState announced;
 
-    Gossip(Context context, Peers peers, Witness witness, DeathWatch deathWatch, Supplier<Report> ownReport) {
+    Gossip(
+            ClusterContext context,
+            Peers peers,
+            Witness witness,
+            CrashDetector crashDetector,
+            Supplier<NodeReport> ownReport) {
         this.context = context;
         this.peers = peers;
         this.witness = witness;
-        this.deathWatch = deathWatch;
+        this.crashDetector = crashDetector;
         this.ownReport = ownReport;
     }
 
@@ -55,10 +60,10 @@ final class Gossip {
         Peer peer = peers.get(from);
         checkAddress(peer, beacon);
         Beacon before = peer.lastBeacon();
-        Standing stood = before == null ? null : peer.standing();
+        NodeState stood = before == null ? null : peer.standing();
         Departure departed = before == null ? Departure.NONE : peer.report().departure();
         boolean newProcess = before == null || before.process() != beacon.process();
-        Report report;
+        NodeReport report;
         try {
             report = peer.decode(beacon.report());
         } catch (MalformedException malformed) {
@@ -72,7 +77,7 @@ final class Gossip {
             }
             return;
         }
-        peer.noteLead(Lead.of(report, ownReport.get()));
+        peer.noteLead(PeerLead.of(report, ownReport.get()));
         if (newProcess) {
             peer.sendBeaconAt(0);
             context.send(from, Lane.MEMORY_LOG, new WarmUp());
@@ -83,10 +88,10 @@ final class Gossip {
             peer.sendBeaconAt(0);
             context.requestReview();
         }
-        context.racks.learn(from, report.rack(), context.roster());
-        peer.shareRoster();
+        context.racks.learn(from, report.rack(), context.config());
+        peer.shareConfig();
         if (peer.inOurCluster()) {
-            deathWatch.onBeacon(peer, beacon);
+            crashDetector.onBeacon(peer, beacon);
         }
         if (newProcess || !calm(peer.standing()) || !peer.standing().equals(stood)) {
             context.requestReview();
@@ -94,7 +99,7 @@ final class Gossip {
     }
 
     /** Such a beacon left its lineage out, and this process may have gone on with another history since. */
-    private boolean trustedAnEarlierProcess(Beacon beacon, Report report) {
+    private boolean trustedAnEarlierProcess(Beacon beacon, NodeReport report) {
         return beacon.echoProcess() != context.process.id()
                 && !beacon.lineage().isKnown()
                 && report.standing().diskCaughtUp();
@@ -105,14 +110,14 @@ final class Gossip {
         if (peer.inTouch() || !context.settingsDisagree(new Seat(peer.seat, beacon.fromAddress()))) {
             unansweredSince.remove(peer.seat);
         } else if (context.now() - unansweredSince.computeIfAbsent(peer.seat, _ -> context.now())
-                > 2 * context.pace.patience()) {
+                > 2 * context.intervals.patience()) {
             unansweredSince.remove(peer.seat);
             context.tryOtherAddress(peer.seat);
         }
     }
 
     /** Whether the node's standing differs from what the others were last told. */
-    boolean hasNews(Standing standing) {
+    boolean hasNews(NodeState standing) {
         return !standing.equals(announced);
     }
 
@@ -121,7 +126,7 @@ final class Gossip {
      *
      * @param urgent whether there has been no lock manager for a while
      */
-    long send(Standing standing, boolean urgent) {
+    long send(NodeState standing, boolean urgent) {
         long now = context.now();
         boolean news = hasNews(standing);
         announced = standing;
@@ -135,15 +140,15 @@ final class Gossip {
                 .distinct()
                 .toList();
         context.sendOftenEnoughFor(audience);
-        Pace pace = context.sendingPace();
+        Intervals intervals = context.sendingPace();
         byte[] report = null;
-        long next = now + pace.calm();
+        long next = now + intervals.calm();
         for (Peer peer : audience) {
             if (peer.takeSignOfWrongAddress()) {
                 context.ports.network().forget(context.addressOf(peer.seat));
             }
             boolean hurry = urgent || !calm(standing) || (peer.heard() && !calm(peer.standing()) && seated(peer));
-            long period = hurry ? pace.urgent() : pace.calm();
+            long period = hurry ? intervals.urgent() : intervals.calm();
             if (news || now >= peer.beaconDueAt() || peer.beaconDueAt() > now + period) {
                 if (report == null) {
                     report = ownReport.get().encode();
@@ -159,12 +164,12 @@ final class Gossip {
 
     /** A node without a seat is answered for as long as it takes us for one of its cluster's seats, or asks us. */
     private boolean wantsAnswer(Peer peer) {
-        return peer.report().roster().allSeats().contains(context.name())
+        return peer.report().config().allSeats().contains(context.name())
                 || askedBy(peer.seat, peer.report()).contains(context.name());
     }
 
     /** A disk that waits also asks the seats that only its settings name, since they may never have heard of its node. */
-    private static List<String> askedBy(String seat, Report report) {
+    private static List<String> askedBy(String seat, NodeReport report) {
         return report.diskTestimony().awaited().isEmpty()
                 ? List.of()
                 : report.strangers().stream()
@@ -173,10 +178,10 @@ final class Gossip {
     }
 
     private boolean seated(Peer peer) {
-        return context.roster().allSeats().contains(peer.seat);
+        return context.config().allSeats().contains(peer.seat);
     }
 
-    private static boolean calm(Standing standing) {
+    private static boolean calm(NodeState standing) {
         return standing.up() && standing.diskPhase().inGroup();
     }
 

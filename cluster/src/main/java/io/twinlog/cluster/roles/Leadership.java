@@ -1,7 +1,7 @@
 package io.twinlog.cluster.roles;
 
 import io.twinlog.cluster.disklog.DiskMember;
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.memorylog.EpochTables;
 import io.twinlog.cluster.memorylog.MemoryMember;
 import io.twinlog.raft.Raft;
@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
 final class Leadership {
     private record Tenure(long number, long epoch, Raft disk, long diskTerm, Raft memory, long memoryTerm) {}
 
-    private final Context context;
+    private final ClusterContext context;
     private @Nullable Tenure tenure;
     private long tenures;
 
-    Leadership(Context context) {
+    Leadership(ClusterContext context) {
         this.context = context;
     }
 
@@ -24,7 +24,7 @@ final class Leadership {
         if (tenure != null
                 && !(disk != null
                         && disk.group.raft.equals(tenure.disk())
-                        && tenure.epoch() == context.roster().epoch().number()
+                        && tenure.epoch() == context.config().epoch().number()
                         && leads(tenure.disk(), tenure.diskTerm())
                         && leads(tenure.memory(), tenure.memoryTerm())
                         // A lock manager gives a copy only once its tail has committed, which may need the node that
@@ -46,8 +46,8 @@ final class Leadership {
                 && !disk.awaitsEra()
                 && disk.applied() == diskRaft.log().lastIndex()
                 && tables.applied() == memoryRaft.log().lastIndex()
-                && disk.tables.header().roster().epoch().number() == tables.epoch()
-                && context.roster().epoch().number() == tables.epoch();
+                && disk.tables.header().config().epoch().number() == tables.epoch()
+                && context.config().epoch().number() == tables.epoch();
         if (begins) {
             tenure = new Tenure(++tenures, tables.epoch(), diskRaft, diskRaft.term(), memoryRaft, memoryRaft.term());
         }

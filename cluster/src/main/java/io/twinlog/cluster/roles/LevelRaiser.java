@@ -1,9 +1,9 @@
 package io.twinlog.cluster.roles;
 
 import io.twinlog.cluster.disklog.DiskMember;
-import io.twinlog.cluster.disklog.DiskSide;
-import io.twinlog.cluster.membership.Context;
-import io.twinlog.cluster.membership.Levels;
+import io.twinlog.cluster.disklog.DiskReplica;
+import io.twinlog.cluster.membership.ClusterContext;
+import io.twinlog.cluster.membership.FeatureLevels;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.Peers;
 import io.twinlog.ports.FeatureLevel;
@@ -21,14 +21,14 @@ import java.util.stream.Stream;
 final class LevelRaiser {
     private static final int SETTLING_PATIENCES = 3;
 
-    private final Context context;
+    private final ClusterContext context;
     private final Peers peers;
-    private final DiskSide disk;
+    private final DiskReplica disk;
     private int candidate;
     private long candidateSince;
     private long stoppedSince = Long.MAX_VALUE;
 
-    LevelRaiser(Context context, Peers peers, DiskSide disk) {
+    LevelRaiser(ClusterContext context, Peers peers, DiskReplica disk) {
         this.context = context;
         this.peers = peers;
         this.disk = disk;
@@ -39,7 +39,7 @@ final class LevelRaiser {
             reviewOldFolders();
         }
         DiskMember member = disk.member();
-        Levels levels = context.levels;
+        FeatureLevels levels = context.levels;
         int possible = member != null && member.inCharge() && levels.current() < levels.highest()
                 ? others().mapToInt(LevelRaiser::levelBehind).reduce(levels.highestWithPullers(), Math::min)
                 : FeatureLevel.LOWEST;
@@ -57,7 +57,7 @@ final class LevelRaiser {
         boolean stopped = context.clusterId() != 0
                 && !context.levels.hearsOldSeat()
                 && peers.present().stream().noneMatch(peer -> peer.report().memoryLed())
-                && context.roster()
+                && context.config()
                         .hasMajority(seat ->
                                 seat.equals(context.name()) || peers.get(seat).heard());
         stoppedSince = stopped ? Math.min(stoppedSince, context.now()) : Long.MAX_VALUE;
@@ -67,7 +67,7 @@ final class LevelRaiser {
     }
 
     private boolean hasSettled(long since) {
-        return context.now() - since >= SETTLING_PATIENCES * context.pace.patience();
+        return context.now() - since >= SETTLING_PATIENCES * context.intervals.patience();
     }
 
     List<String> heldBackBy() {

@@ -1,11 +1,11 @@
 package io.twinlog.cluster.roles;
 
 import io.twinlog.cluster.disklog.DiskMember;
-import io.twinlog.cluster.disklog.DiskSide;
+import io.twinlog.cluster.disklog.DiskReplica;
 import io.twinlog.cluster.disklog.Era;
-import io.twinlog.cluster.membership.Context;
-import io.twinlog.cluster.membership.Group;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peers;
+import io.twinlog.cluster.membership.RaftGroup;
 import io.twinlog.cluster.memorylog.EpochTables;
 import io.twinlog.cluster.memorylog.MemoryFetch;
 import io.twinlog.cluster.memorylog.MemoryMember;
@@ -21,13 +21,13 @@ import org.slf4j.Logger;
 final class Members {
     private static final Logger LOG = NodeLog.of(Members.class);
 
-    private final Context context;
+    private final ClusterContext context;
     private final Peers peers;
-    private final DiskSide disk;
+    private final DiskReplica disk;
     private final EpochTables tables;
     private @Nullable MemoryMember memory;
 
-    Members(Context context, Peers peers, DiskSide disk, EpochTables tables) {
+    Members(ClusterContext context, Peers peers, DiskReplica disk, EpochTables tables) {
         this.context = context;
         this.peers = peers;
         this.disk = disk;
@@ -42,13 +42,13 @@ final class Members {
             next = Math.min(next, memory.poll());
         }
         // Applying one log may have proposed to the other.
-        Group diskGroup = diskGroup();
+        RaftGroup diskGroup = diskGroup();
         return diskGroup == null ? next : Math.min(next, diskGroup.deadline());
     }
 
     /** Each epoch has a memory log of its own, and so a new member. */
     void followEpoch() {
-        Epoch epoch = context.roster().epoch();
+        Epoch epoch = context.config().epoch();
         if (epoch.number() > tables.epoch()) {
             if (memory == null) {
                 LOG.info("{} joins epoch {}", context.name(), epoch.number());
@@ -72,17 +72,17 @@ final class Members {
     }
 
     @Nullable
-    Group diskGroup() {
+    RaftGroup diskGroup() {
         DiskMember member = disk.member();
         return member == null ? null : member.group;
     }
 
     @Nullable
-    Group memoryGroup() {
+    RaftGroup memoryGroup() {
         return memory == null ? null : memory.group;
     }
 
-    List<Group> groups() {
+    List<RaftGroup> groups() {
         return Stream.of(diskGroup(), memoryGroup()).filter(Objects::nonNull).toList();
     }
 
@@ -100,7 +100,7 @@ final class Members {
 
     /** Whether one node is known to lead both logs, in an epoch that no new era is about to end. */
     boolean led() {
-        Group diskGroup = diskGroup();
+        RaftGroup diskGroup = diskGroup();
         return memory != null
                 && lockManager().equals(memory.group.leaderSeat())
                 && (diskGroup == null || !Era.outranks(diskGroup.raft.term(), tables.epoch()));
@@ -113,7 +113,7 @@ final class Members {
 
     @Nullable
     String diskLeader() {
-        Group group = diskGroup();
+        RaftGroup group = diskGroup();
         if (group != null && group.isVoter()) {
             return group.leaderSeat();
         }

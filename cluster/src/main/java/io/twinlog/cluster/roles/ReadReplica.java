@@ -7,10 +7,11 @@ import io.twinlog.cluster.ClusterStatus.SeatStatus;
 import io.twinlog.cluster.ForeignFolderException;
 import io.twinlog.cluster.LinkStatus;
 import io.twinlog.cluster.Seat;
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.memorylog.EpochTables;
 import io.twinlog.cluster.memorylog.MemoryFetch;
+import io.twinlog.cluster.messages.ClusterConfig;
 import io.twinlog.cluster.messages.Epoch;
 import io.twinlog.cluster.messages.PeerMessage;
 import io.twinlog.cluster.messages.PeerMessage.Declined;
@@ -18,7 +19,6 @@ import io.twinlog.cluster.messages.PeerMessage.News;
 import io.twinlog.cluster.messages.PeerMessage.Place;
 import io.twinlog.cluster.messages.PeerMessage.Pulled;
 import io.twinlog.cluster.messages.PeerMessage.Stripe;
-import io.twinlog.cluster.messages.Roster;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadReplica implements Participant {
     private record Upstream(long applied, String lockManager, List<String> path) {}
 
-    private final Context context;
+    private final ClusterContext context;
     private final EpochTables tables;
     private MemoryFetch fetch;
     private @Nullable Upstream last;
@@ -42,7 +42,7 @@ final class ReadReplica implements Participant {
 
     private long lastContradictedAt = Peer.NEVER;
 
-    ReadReplica(Context context, EpochTables tables) {
+    ReadReplica(ClusterContext context, EpochTables tables) {
         this.context = context;
         this.tables = tables;
         this.fetch = newFetch();
@@ -57,7 +57,7 @@ final class ReadReplica implements Participant {
     public void onMessage(String from, PeerMessage message) {
         switch (message) {
             case News news
-            when contradicts(news.roster()) -> onContradiction(news.roster().epoch());
+            when contradicts(news.config()) -> onContradiction(news.config().epoch());
             case News news -> onNews(news);
             case Declined declined -> fetch.onDeclined(declined);
             case Pulled pulled when pulled.upstream().contains(context.name()) -> fetch.changeSource();
@@ -89,7 +89,7 @@ final class ReadReplica implements Participant {
 
     @Override
     public boolean following() {
-        return caughtUp && !fetch.copying() && context.now() - pulledAt < context.pace.patience();
+        return caughtUp && !fetch.copying() && context.now() - pulledAt < context.intervals.patience();
     }
 
     @Override
@@ -111,10 +111,10 @@ final class ReadReplica implements Participant {
 
     @Override
     public ClusterStatus status() {
-        Epoch epoch = context.roster().epoch();
+        Epoch epoch = context.config().epoch();
         String leader = lockManager().isEmpty() ? null : lockManager();
         long sourceApplied = Math.max(tables.applied(), last == null ? 0 : last.applied());
-        List<SeatStatus> seats = context.roster().allSeats().stream()
+        List<SeatStatus> seats = context.config().allSeats().stream()
                 .map(seat -> new SeatStatus(
                         seat,
                         context.addressOf(seat),
@@ -137,7 +137,7 @@ final class ReadReplica implements Participant {
                 new ClusterStatus.Log(leader, 0, 0, 0, 0),
                 new ClusterStatus.Log(leader, term(), sourceApplied, sourceApplied, tables.applied()),
                 seats,
-                Seat.names(context.roster().outgoing()),
+                Seat.names(context.config().outgoing()),
                 false,
                 tables.windowBytes(),
                 source(),
@@ -165,15 +165,15 @@ final class ReadReplica implements Participant {
     }
 
     /** In one history, a later epoch has both a higher number and a higher revision. */
-    private boolean contradicts(Roster told) {
-        Roster own = context.roster();
+    private boolean contradicts(ClusterConfig told) {
+        ClusterConfig own = context.config();
         boolean later = told.epoch().number() > own.epoch().number() && told.revision() > own.revision();
         return !later && !told.epoch().equals(own.epoch());
     }
 
     /** One report may be late, or from a node that is about to be deposed. The tables and their watches cannot go back. */
     private void onContradiction(Epoch told) {
-        long patience = 2 * context.pace.patience();
+        long patience = 2 * context.intervals.patience();
         contradictedAt =
                 context.now() - lastContradictedAt > patience ? context.now() : Math.min(contradictedAt, context.now());
         lastContradictedAt = context.now();
@@ -189,13 +189,13 @@ final class ReadReplica implements Participant {
 
     private void onNews(News news) {
         contradictedAt = Long.MAX_VALUE;
-        context.join(news.charter());
-        context.learn(news.roster());
-        news.racks().forEach((seat, rack) -> context.racks.learn(seat, rack, context.roster()));
+        context.join(news.bootstrapConfig());
+        context.learn(news.config());
+        news.racks().forEach((seat, rack) -> context.racks.learn(seat, rack, context.config()));
         vainChoices = 0;
-        if (context.roster().epoch().number() > tables.epoch()) {
+        if (context.config().epoch().number() > tables.epoch()) {
             caughtUp = false;
-            tables.beginEpoch(context.roster().epoch());
+            tables.beginEpoch(context.config().epoch());
             fetch = newFetch();
         } else {
             fetch.askAgain();
@@ -208,7 +208,7 @@ final class ReadReplica implements Participant {
 
     /** Lists the seats in this replica's rack first. */
     private List<String> seatsToTry() {
-        List<String> all = context.roster().allSeats();
+        List<String> all = context.config().allSeats();
         List<String> near = all.stream().filter(context.racks::isNear).toList();
         List<String> seats = vainChoices++ < 2 * near.size() ? near : all;
         return seats.stream().map(context::addressOf).toList();

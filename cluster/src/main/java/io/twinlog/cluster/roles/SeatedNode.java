@@ -4,21 +4,24 @@ import io.twinlog.cluster.ClusterStatus;
 import io.twinlog.cluster.DiskMachine;
 import io.twinlog.cluster.ForeignFolderException;
 import io.twinlog.cluster.disklog.DiskMember;
-import io.twinlog.cluster.disklog.DiskSide;
+import io.twinlog.cluster.disklog.DiskReplica;
 import io.twinlog.cluster.disklog.DiskTrust;
 import io.twinlog.cluster.disklog.Voters;
 import io.twinlog.cluster.disklog.Witness;
-import io.twinlog.cluster.health.Checkup;
-import io.twinlog.cluster.membership.Context;
-import io.twinlog.cluster.membership.DeathWatch;
-import io.twinlog.cluster.membership.Group;
+import io.twinlog.cluster.health.SlowLeaderDetector;
+import io.twinlog.cluster.membership.ClusterContext;
+import io.twinlog.cluster.membership.CrashDetector;
 import io.twinlog.cluster.membership.LossEvidence;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.Peers;
+import io.twinlog.cluster.membership.RaftGroup;
 import io.twinlog.cluster.memorylog.EpochTables;
 import io.twinlog.cluster.memorylog.MemoryFetch;
 import io.twinlog.cluster.memorylog.MemoryMember;
+import io.twinlog.cluster.messages.ClusterConfig;
 import io.twinlog.cluster.messages.DiskPhase;
+import io.twinlog.cluster.messages.NodeReport;
+import io.twinlog.cluster.messages.NodeState;
 import io.twinlog.cluster.messages.PeerMessage;
 import io.twinlog.cluster.messages.PeerMessage.BadCheckpoint;
 import io.twinlog.cluster.messages.PeerMessage.Beacon;
@@ -34,9 +37,6 @@ import io.twinlog.cluster.messages.PeerMessage.OrderReply;
 import io.twinlog.cluster.messages.PeerMessage.Probe;
 import io.twinlog.cluster.messages.PeerMessage.ProbeReply;
 import io.twinlog.cluster.messages.PeerMessage.Pulled;
-import io.twinlog.cluster.messages.Report;
-import io.twinlog.cluster.messages.Roster;
-import io.twinlog.cluster.messages.Standing;
 import io.twinlog.cluster.messages.Testimony;
 import io.twinlog.ports.Coverage;
 import io.twinlog.ports.Lane;
@@ -57,19 +57,19 @@ final class SeatedNode implements Participant {
     private static final Logger LOG = NodeLog.of(SeatedNode.class);
 
     final Peers peers;
-    final DiskSide disk;
+    final DiskReplica disk;
     final Members members;
-    final Orders orders;
+    final AdminOperations orders;
     final LevelRaiser levelRaiser;
-    final DeathWatch deathWatch;
-    final HandOvers handOvers;
-    final Steward steward;
-    private final Context context;
+    final CrashDetector crashDetector;
+    final LeadershipTransfer handOvers;
+    final Reconfigurator reconfigurator;
+    private final ClusterContext context;
     private final EpochTables tables;
     private final Gossip gossip;
     private final Voters voters;
     private final LossEvidence evidence;
-    private final Checkup checkup;
+    private final SlowLeaderDetector healthCheck;
     private final Leadership leadership;
     private final StopGuard stopGuard;
     private final TakeOver takeOver;
@@ -81,25 +81,25 @@ final class SeatedNode implements Participant {
     private long stopBy;
     private @Nullable Runnable handedOver;
 
-    SeatedNode(Context context, EpochTables tables, DiskMachine diskMachine) {
+    SeatedNode(ClusterContext context, EpochTables tables, DiskMachine diskMachine) {
         this.context = context;
         this.tables = tables;
         this.peers = new Peers(context);
         Witness witness = new Witness(context, peers);
-        this.orders = new Orders(context);
-        this.disk =
-                new DiskSide(context, peers, witness, new DiskTrust(context, peers, orders::declaredLost), diskMachine);
+        this.orders = new AdminOperations(context);
+        this.disk = new DiskReplica(
+                context, peers, witness, new DiskTrust(context, peers, orders::declaredLost), diskMachine);
         this.members = new Members(context, peers, disk, tables);
-        this.deathWatch = new DeathWatch(context, peers);
-        this.gossip = new Gossip(context, peers, witness, deathWatch, this::report);
+        this.crashDetector = new CrashDetector(context, peers);
+        this.gossip = new Gossip(context, peers, witness, crashDetector, this::report);
         this.voters = new Voters(context, peers);
         this.evidence = new LossEvidence(context, peers, this::testimony);
-        this.checkup = new Checkup(context, peers);
-        this.handOvers = new HandOvers(context, peers, checkup);
-        this.steward = new Steward(context, peers, evidence, handOvers);
+        this.healthCheck = new SlowLeaderDetector(context, peers);
+        this.handOvers = new LeadershipTransfer(context, peers, healthCheck);
+        this.reconfigurator = new Reconfigurator(context, peers, evidence, handOvers);
         this.leadership = new Leadership(context);
         this.takeOver = new TakeOver(context, peers);
-        this.stopGuard = new StopGuard(context, peers, members, deathWatch);
+        this.stopGuard = new StopGuard(context, peers, members, crashDetector);
         this.levelRaiser = new LevelRaiser(context, peers, disk);
     }
 
@@ -112,15 +112,15 @@ final class SeatedNode implements Participant {
      * majority. A node that has ever heard its own cluster stays, since it may hold what that cluster needs.
      */
     void refuseForeignFolder(long otherCluster) {
-        Roster listed = Roster.first(context.settings.seats());
-        List<String> taken = Stream.concat(context.roster().allSeats().stream(), listed.allSeats().stream())
+        ClusterConfig listed = ClusterConfig.first(context.settings.seats());
+        List<String> taken = Stream.concat(context.config().allSeats().stream(), listed.allSeats().stream())
                 .distinct()
                 .filter(seat -> !seat.equals(context.name()) && peers.get(seat).isTakenBy(otherCluster))
                 .toList();
         boolean alone = disk.phase() == DiskPhase.CHECKING
                 && peers.seated().stream().noneMatch(peer -> peer.lastBeacon() != null && peer.inOurCluster());
         if (alone
-                && !Stream.of(context.roster(), listed)
+                && !Stream.of(context.config(), listed)
                         .allMatch(seats -> seats.hasMajority(seat -> !taken.contains(seat)))) {
             throw new ForeignFolderException(String.format(
                     "the data folder of %s belongs to cluster %016x, but %s to cluster %016x. Its data is untouched. "
@@ -144,7 +144,7 @@ final class SeatedNode implements Participant {
 
     void handOver(Runnable done) {
         stopping = true;
-        stopBy = context.now() + 2 * context.pace.patience();
+        stopBy = context.now() + 2 * context.intervals.patience();
         handedOver = done;
         context.requestReview();
     }
@@ -154,10 +154,11 @@ final class SeatedNode implements Participant {
         MemoryFetch fetch = members.fetch();
         switch (message) {
             case Consensus consensus -> {
-                Group group = consensus.epoch() == Group.DISK_EPOCH ? members.diskGroup() : members.memoryGroup();
+                RaftGroup group =
+                        consensus.epoch() == RaftGroup.DISK_EPOCH ? members.diskGroup() : members.memoryGroup();
                 if (group != null
                         && !peers.get(from).hasOtherHistory()
-                        && (consensus.epoch() != Group.DISK_EPOCH || disk.admits(from, consensus.message()))) {
+                        && (consensus.epoch() != RaftGroup.DISK_EPOCH || disk.admits(from, consensus.message()))) {
                     group.receive(from, consensus);
                 }
             }
@@ -173,10 +174,10 @@ final class SeatedNode implements Participant {
             case BadCheckpoint _ -> disk.onBadCheckpoint();
             case Order order -> carryOut(order, reply -> context.send(from, Lane.CONTROL, reply));
             case OrderReply reply -> orders.onReply(reply);
-            case Probe probe -> checkup.onProbe(from, probe);
-            case ProbeReply reply -> checkup.probes.onReply(from, reply);
-            case LargeProbe probe -> checkup.probes.onLargeProbe(from, probe);
-            case LinkTrial trial -> checkup.probes.onLinkTrial(from, trial);
+            case Probe probe -> healthCheck.onProbe(from, probe);
+            case ProbeReply reply -> healthCheck.probes.onReply(from, reply);
+            case LargeProbe probe -> healthCheck.probes.onLargeProbe(from, probe);
+            case LinkTrial trial -> healthCheck.probes.onLinkTrial(from, trial);
             default -> {}
         }
     }
@@ -213,7 +214,7 @@ final class SeatedNode implements Participant {
 
     @Override
     public long poll() {
-        long checkupAt = checkup.poll(leadership() == 0 ? null : members.memoryGroup());
+        long healthCheckAt = healthCheck.poll(leadership() == 0 ? null : members.memoryGroup());
         long next = members.poll();
         if (context.reviewWanted() || context.now() >= reviewAt || gossip.hasNews(standing())) {
             review();
@@ -224,7 +225,7 @@ final class SeatedNode implements Participant {
         if (member != null && memory != null && leadership.begin(member, memory, tables)) {
             return 0;
         }
-        return context.reviewWanted() ? 0 : Math.min(next, Math.min(reviewAt, checkupAt));
+        return context.reviewWanted() ? 0 : Math.min(next, Math.min(reviewAt, healthCheckAt));
     }
 
     @Override
@@ -234,7 +235,7 @@ final class SeatedNode implements Participant {
 
     @Override
     public void rebuildMemory() {
-        Group memory = members.memoryGroup();
+        RaftGroup memory = members.memoryGroup();
         if (memory != null && !memory.raft.needsCopy()) {
             memory.raft.awaitCopy();
             tables.distrust();
@@ -255,14 +256,14 @@ final class SeatedNode implements Participant {
 
     @Override
     public long term() {
-        Group memory = members.memoryGroup();
+        RaftGroup memory = members.memoryGroup();
         return memory == null ? 0 : memory.raft.term();
     }
 
     /** The leader's link is the cluster's narrowest, so it feeds a replica only if no follower can. */
     @Override
     public boolean willFeedReplicas() {
-        Group memory = members.memoryGroup();
+        RaftGroup memory = members.memoryGroup();
         return memory != null
                 && members.following()
                 && memory.caughtUp()
@@ -294,24 +295,24 @@ final class SeatedNode implements Participant {
         return diskTrouble;
     }
 
-    Standing standing() {
-        Roster roster = context.roster();
+    NodeState standing() {
+        ClusterConfig config = context.config();
         DiskMember member = disk.member();
-        Group diskGroup = members.diskGroup();
-        Group group = members.memoryGroup();
-        return new Standing(
-                roster.revision(),
+        RaftGroup diskGroup = members.diskGroup();
+        RaftGroup group = members.memoryGroup();
+        return new NodeState(
+                config.revision(),
                 tables.epoch(),
                 stopping,
                 members.up(),
                 group != null && tables.whole() && !group.raft.needsCopy(),
                 group != null && group.caughtUp(),
                 group != null && group.raft.isLeader(),
-                roster.changing()
+                config.changing()
                         && group != null
-                        && tables.epoch() == roster.epoch().number()
+                        && tables.epoch() == config.epoch().number()
                         && group.raft.isEstablishedLeader()
-                        && Voters.seated(group, roster),
+                        && Voters.seated(group, config),
                 disk.phase(),
                 disk.healthy(),
                 member != null && member.quick(),
@@ -319,10 +320,10 @@ final class SeatedNode implements Participant {
                 diskGroup != null && diskGroup.raft.isLeader());
     }
 
-    Report report() {
-        return new Report(
-                context.charter(),
-                context.roster(),
+    NodeReport report() {
+        return new NodeReport(
+                context.bootstrapConfig(),
+                context.config(),
                 standing(),
                 disk.report(),
                 tables.applied(),
@@ -336,41 +337,41 @@ final class SeatedNode implements Participant {
                 disk.vouching(members.led()),
                 stopGuard.departure(),
                 disk.refuses(),
-                context.pace.silence(),
+                context.intervals.silence(),
                 disk.strangers());
     }
 
     private Testimony testimony() {
-        Group memory = members.memoryGroup();
-        return deathWatch.testimony(
+        RaftGroup memory = members.memoryGroup();
+        return crashDetector.testimony(
                 memory == null ? Configuration.UNKNOWN : memory.raft.log().configuration());
     }
 
     private void review() {
         context.reviewBegins();
-        peers.heard().forEach(Peer::shareRoster);
+        peers.heard().forEach(Peer::shareConfig);
         peers.keepMoves();
         disk.review();
         levelRaiser.review();
         stopGuard.review();
-        Standing own = standing();
+        NodeState own = standing();
         evidence.noteMemoryLeader(members.memoryLed());
         DiskMember member = disk.member();
         if (member != null) {
             reviewDisk(member, own);
         }
-        Group memory = members.memoryGroup();
+        RaftGroup memory = members.memoryGroup();
         if (memory != null) {
             reviewMemory(memory);
         }
-        members.groups().forEach(Group::touch);
+        members.groups().forEach(RaftGroup::touch);
         unledSince = members.led() ? Long.MAX_VALUE : Math.min(unledSince, context.now());
         if (members.led() && disk.testimony().awaited().isEmpty()) {
             orders.onServing();
             context.forgetEpochAbove();
         }
         // An ordinary failover needs no gossip, and is quicker without it.
-        boolean stuck = context.now() - unledSince > context.pace.heartbeat();
+        boolean stuck = context.now() - unledSince > context.intervals.heartbeat();
         reviewAt = Math.min(orders.repeat(this::sendToDiskLeader), gossip.send(own, stuck));
         if (own.leadsDisk() && memory != null && memory.raft.term() == 0) {
             memory.raft.standFirst();
@@ -380,9 +381,9 @@ final class SeatedNode implements Participant {
                 || !members.led()
                 || !disk.healthy()
                 || disk.inDoubt()
-                || context.roster().changing()
+                || context.config().changing()
                 || anyoneJoining(own)) {
-            reviewAt = Math.min(reviewAt, context.now() + context.pace.urgent());
+            reviewAt = Math.min(reviewAt, context.now() + context.intervals.urgent());
         }
         finishHandOver(own);
         noteTroubles();
@@ -402,22 +403,22 @@ final class SeatedNode implements Participant {
         loggedWait = awaited;
     }
 
-    private void reviewDisk(DiskMember member, Standing own) {
+    private void reviewDisk(DiskMember member, NodeState own) {
         member.group.raft.setWilling(willing());
-        member.group.raft.setReluctant(checkup.wasSick() || !own.diskHealthy());
+        member.group.raft.setReluctant(healthCheck.wasSick() || !own.diskHealthy());
         if (own.leadsDisk()) {
             if (!stopping) {
                 voters.tendDisk(member);
             }
-            steward.review(member, own);
+            reconfigurator.review(member, own);
         }
         takeOver.review(member, own);
         handOvers.reviewDiskLeadership(member, members.memoryGroup(), own);
     }
 
-    private void reviewMemory(Group group) {
+    private void reviewMemory(RaftGroup group) {
         group.raft.setWilling(willing());
-        group.raft.setReluctant(checkup.wasSick());
+        group.raft.setReluctant(healthCheck.wasSick());
         if (group.raft.isLeader()) {
             voters.tendMemory(group);
             handOvers.followDiskLeader(group, members.diskLeader());
@@ -425,12 +426,12 @@ final class SeatedNode implements Participant {
     }
 
     private boolean willing() {
-        return !stopping && !checkup.isSick() && peers.seatsAndForeseen().contains(context.name());
+        return !stopping && !healthCheck.isSick() && peers.seatsAndForeseen().contains(context.name());
     }
 
     /** Whether this node leads a group in which a running node has yet to get its vote. */
-    private boolean anyoneJoining(Standing own) {
-        Group diskGroup = members.diskGroup();
+    private boolean anyoneJoining(NodeState own) {
+        RaftGroup diskGroup = members.diskGroup();
         return own.leadsDisk()
                 && diskGroup != null
                 && peers.present().stream()
@@ -438,7 +439,7 @@ final class SeatedNode implements Participant {
                                 || !diskGroup.raft.log().configuration().contains(peer.disk()));
     }
 
-    private void finishHandOver(Standing own) {
+    private void finishHandOver(NodeState own) {
         Runnable done = handedOver;
         if (done == null) {
             return;
@@ -471,7 +472,7 @@ final class SeatedNode implements Participant {
         }
         DiskMember member = disk.member();
         if (member != null && member.group.raft.isLeader()) {
-            reply.accept(steward.carryOut(order, member, standing()));
+            reply.accept(reconfigurator.carryOut(order, member, standing()));
         }
     }
 }

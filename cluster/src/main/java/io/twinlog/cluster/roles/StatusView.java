@@ -8,15 +8,15 @@ import io.twinlog.cluster.LinkStatus;
 import io.twinlog.cluster.Seat;
 import io.twinlog.cluster.disklog.DiskMember;
 import io.twinlog.cluster.disklog.Era;
-import io.twinlog.cluster.membership.Context;
-import io.twinlog.cluster.membership.Group;
-import io.twinlog.cluster.membership.Lead;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peer;
+import io.twinlog.cluster.membership.PeerLead;
+import io.twinlog.cluster.membership.RaftGroup;
 import io.twinlog.cluster.memorylog.EpochTables;
+import io.twinlog.cluster.messages.ClusterConfig;
 import io.twinlog.cluster.messages.DiskPhase;
-import io.twinlog.cluster.messages.Report;
-import io.twinlog.cluster.messages.Roster;
-import io.twinlog.cluster.messages.Standing;
+import io.twinlog.cluster.messages.NodeReport;
+import io.twinlog.cluster.messages.NodeState;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.RaftLog;
@@ -32,19 +32,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts what a seated node knows into words and tables for an operator. */
 final class StatusView {
-    private final Context context;
+    private final ClusterContext context;
     private final SeatedNode node;
     private final EpochTables tables;
 
-    StatusView(Context context, SeatedNode node, EpochTables tables) {
+    StatusView(ClusterContext context, SeatedNode node, EpochTables tables) {
         this.context = context;
         this.node = node;
         this.tables = tables;
     }
 
     String waitingFor() {
-        Standing own = node.standing();
-        Group disk = node.members.diskGroup();
+        NodeState own = node.standing();
+        RaftGroup disk = node.members.diskGroup();
         List<String> old = node.disk.oldMajority();
         if (!old.isEmpty()) {
             return String.join(", ", old)
@@ -54,7 +54,7 @@ final class StatusView {
         if (disk == null) {
             return node.disk.obstacle() + absentees() + new DiskWaits(context, node).describe();
         }
-        if (!context.roster().allSeats().contains(context.name())) {
+        if (!context.config().allSeats().contains(context.name())) {
             return "this node has no seat in the cluster";
         }
         if (node.members.diskLeader() == null) {
@@ -98,20 +98,20 @@ final class StatusView {
                 (peer.standing().diskHealthy() ? working : refusing).add(peer.seat);
             }
         }
-        return refusing.isEmpty() || context.roster().hasMajority(working::contains)
+        return refusing.isEmpty() || context.config().hasMajority(working::contains)
                 ? ""
                 : "the disks of " + String.join(", ", refusing.stream().sorted().toList())
                         + " are full, failing or hung";
     }
 
     ClusterStatus status() {
-        Roster roster = context.newestRoster();
-        Map<String, Report> reports = new TreeMap<>();
+        ClusterConfig config = context.newestConfig();
+        Map<String, NodeReport> reports = new TreeMap<>();
         reports.put(context.name(), node.report());
         node.peers.seated().stream()
                 .filter(Peer::heardSinceBreak)
                 .forEach(peer -> reports.put(peer.seat, peer.report()));
-        List<SeatStatus> seats = roster.allSeats().stream()
+        List<SeatStatus> seats = config.allSeats().stream()
                 .map(seat -> seatStatus(seat, reports))
                 .toList();
         List<String> voting = seats.stream()
@@ -130,39 +130,39 @@ final class StatusView {
                 context.name(),
                 context.clusterId(),
                 waitingFor.isEmpty(),
-                context.roster().epoch().number(),
-                context.roster().epoch().beganAtMillis(),
-                context.roster().epoch().cause(),
+                context.config().epoch().number(),
+                context.config().epoch().beganAtMillis(),
+                context.config().epoch().cause(),
                 waitingFor,
                 awaitedSeats(),
                 logStatus(node.members.diskGroup(), disk == null ? 0 : disk.applied()),
                 logStatus(node.members.memoryGroup(), tables.applied()),
                 seats,
-                Seat.names(roster.outgoing()),
+                Seat.names(config.outgoing()),
                 mayLoseOne,
                 tables.windowBytes(),
                 null,
                 links(voting, reports));
     }
 
-    private static boolean isCurrent(Report report) {
+    private static boolean isCurrent(NodeReport report) {
         return report.standing().memoryCaughtUp()
                 && report.standing().diskCaughtUp()
                 && report.vouching().confirmed()
                 && !report.vouching().damaged();
     }
 
-    private boolean canGoOn(Map<String, Report> reports, Predicate<String> stays) {
-        Map<String, Report> staying = new TreeMap<>(reports);
+    private boolean canGoOn(Map<String, NodeReport> reports, Predicate<String> stays) {
+        Map<String, NodeReport> staying = new TreeMap<>(reports);
         staying.keySet().removeIf(stays.negate());
-        return Survivors.canElect(context.roster(), staying);
+        return Survivors.canElect(context.config(), staying);
     }
 
-    private LinkStatus links(List<String> voting, Map<String, Report> reports) {
-        Group memory = node.members.memoryGroup();
+    private LinkStatus links(List<String> voting, Map<String, NodeReport> reports) {
+        RaftGroup memory = node.members.memoryGroup();
         return new LinkStatus(
                 memory == null || !memory.raft.isLeader() ? null : memory.flow().rotating() ? "rotating" : "direct",
-                context.racks.named(context.roster()),
+                context.racks.named(context.config()),
                 node.members.led() && context.racks.mayLoseAny(voting, stays -> canGoOn(reports, stays)));
     }
 
@@ -175,10 +175,10 @@ final class StatusView {
 
     /** The absent seats, if the memory log has no leader and the others that are up make no majority. */
     private List<String> awaitedForMemory() {
-        boolean waits = context.roster().epoch().number() != 0
+        boolean waits = context.config().epoch().number() != 0
                 && node.members.diskLeader() != null
                 && !node.members.memoryLed()
-                && !context.roster().hasMajority(seatsUp()::contains)
+                && !context.config().hasMajority(seatsUp()::contains)
                 && !node.peers.mayBeHealing();
         List<String> absent = absent(_ -> true);
         // Word of the disk leader can come before any beacon does.
@@ -199,7 +199,7 @@ final class StatusView {
         if (awaited.isEmpty()) {
             return "the memory log has no leader yet" + absentees();
         }
-        return "only " + seatsUp().size() + " of " + context.roster().allSeats().size()
+        return "only " + seatsUp().size() + " of " + context.config().allSeats().size()
                 + " seats are known to hold the memory tables"
                 + absentees() + ". Bring them back, or reset the memory tables with: twinlog seats lost "
                 + String.join(" ", awaited);
@@ -238,8 +238,8 @@ final class StatusView {
         return seats.isEmpty() ? "" : "; " + label + ": " + String.join(", ", seats);
     }
 
-    private SeatStatus seatStatus(String seat, Map<String, Report> reports) {
-        Report report = reports.get(seat);
+    private SeatStatus seatStatus(String seat, Map<String, NodeReport> reports) {
+        NodeReport report = reports.get(seat);
         if (report == null) {
             Contact contact = node.peers.get(seat).refusing() ? Contact.REFUSING : Contact.SILENT;
             return new SeatStatus(seat, context.addressOf(seat), contact, Role.UNKNOWN, 0, Role.UNKNOWN, 0, 0);
@@ -255,7 +255,7 @@ final class StatusView {
                         report,
                         reports,
                         other -> other.disk().applied(),
-                        Lead::disk),
+                        PeerLead::disk),
                 memoryRole(report.standing()),
                 lag(
                         seat,
@@ -263,7 +263,7 @@ final class StatusView {
                         report,
                         reports,
                         other -> inEpoch(other.standing()) ? other.memoryApplied() : 0,
-                        Lead::memory),
+                        PeerLead::memory),
                 report.tableLimitBytes());
     }
 
@@ -273,11 +273,11 @@ final class StatusView {
      */
     private long lag(
             String seat,
-            @Nullable Group group,
-            Report report,
-            Map<String, Report> reports,
-            ToLongFunction<Report> applied,
-            ToLongFunction<Lead> lead) {
+            @Nullable RaftGroup group,
+            NodeReport report,
+            Map<String, NodeReport> reports,
+            ToLongFunction<NodeReport> applied,
+            ToLongFunction<PeerLead> lead) {
         long behind = reports.values().stream().mapToLong(applied).max().orElse(0) - applied.applyAsLong(report);
         if (group == null) {
             return behind;
@@ -293,12 +293,14 @@ final class StatusView {
                 .orElse(behind);
     }
 
-    private Lead leadOf(String seat) {
-        return seat.equals(context.name()) ? Lead.NONE : node.peers.get(seat).lead();
+    private PeerLead leadOf(String seat) {
+        return seat.equals(context.name())
+                ? PeerLead.NONE
+                : node.peers.get(seat).lead();
     }
 
-    private static Role diskRole(String seat, Report report) {
-        Standing standing = report.standing();
+    private static Role diskRole(String seat, NodeReport report) {
+        NodeState standing = report.standing();
         if (standing.diskPhase() != DiskPhase.ACTIVE) {
             return standing.diskPhase() == DiskPhase.COPYING ? Role.COPYING : Role.STARTING;
         }
@@ -311,16 +313,16 @@ final class StatusView {
                 voters.voters().contains(new Member(seat, report.disk().diskId())));
     }
 
-    private Role memoryRole(Standing standing) {
+    private Role memoryRole(NodeState standing) {
         if (!inEpoch(standing)) {
             return Role.STARTING;
         }
         return standing.memoryWhole() ? role(standing.leadsMemory(), standing.up()) : Role.COPYING;
     }
 
-    private boolean inEpoch(Standing standing) {
+    private boolean inEpoch(NodeState standing) {
         return standing.epoch() != 0
-                && standing.epoch() == context.roster().epoch().number();
+                && standing.epoch() == context.config().epoch().number();
     }
 
     private static Role role(boolean leads, boolean votes) {
@@ -334,7 +336,7 @@ final class StatusView {
         return role == Role.LEADER || role == Role.VOTER;
     }
 
-    private static ClusterStatus.Log logStatus(@Nullable Group group, long applied) {
+    private static ClusterStatus.Log logStatus(@Nullable RaftGroup group, long applied) {
         if (group == null) {
             return new ClusterStatus.Log(null, 0, 0, 0, 0);
         }

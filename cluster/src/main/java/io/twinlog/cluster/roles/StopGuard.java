@@ -1,12 +1,12 @@
 package io.twinlog.cluster.roles;
 
-import io.twinlog.cluster.membership.Context;
-import io.twinlog.cluster.membership.DeathWatch;
-import io.twinlog.cluster.membership.Group;
+import io.twinlog.cluster.membership.ClusterContext;
+import io.twinlog.cluster.membership.CrashDetector;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.Peers;
+import io.twinlog.cluster.membership.RaftGroup;
+import io.twinlog.cluster.messages.ClusterConfig;
 import io.twinlog.cluster.messages.Departure;
-import io.twinlog.cluster.messages.Roster;
 import io.twinlog.ports.NodeLog;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
@@ -29,21 +29,21 @@ final class StopGuard {
 
     private static final int FEWEST_SEATS = 3;
 
-    private final Context context;
+    private final ClusterContext context;
     private final Peers peers;
     private final Members members;
-    private final DeathWatch deathWatch;
+    private final CrashDetector crashDetector;
     private Departure departure = Departure.NONE;
     private long changedAt;
     private @Nullable Runnable mayGo;
     private Predicate<String> staysAt = _ -> false;
     private List<String> loggedAbsent = List.of();
 
-    StopGuard(Context context, Peers peers, Members members, DeathWatch deathWatch) {
+    StopGuard(ClusterContext context, Peers peers, Members members, CrashDetector crashDetector) {
         this.context = context;
         this.peers = peers;
         this.members = members;
-        this.deathWatch = deathWatch;
+        this.crashDetector = crashDetector;
     }
 
     Departure departure() {
@@ -70,7 +70,7 @@ final class StopGuard {
     }
 
     private boolean decide() {
-        if (!members.up() || context.roster().allSeats().size() < FEWEST_SEATS || tablesAreLostAnyway()) {
+        if (!members.up() || context.config().allSeats().size() < FEWEST_SEATS || tablesAreLostAnyway()) {
             return true;
         }
         if (allAreToStop()) {
@@ -88,7 +88,7 @@ final class StopGuard {
 
     private boolean canGoOn(Predicate<Peer> stays) {
         return Survivors.canElect(
-                context.roster(),
+                context.config(),
                 peers.present().stream()
                         .filter(StopGuard::counts)
                         .filter(stays)
@@ -120,7 +120,7 @@ final class StopGuard {
 
     /** The log names a new voter before that one's own report does. */
     private boolean mayVote(Peer peer) {
-        Group memory = members.memoryGroup();
+        RaftGroup memory = members.memoryGroup();
         if (memory == null) {
             return !peer.heard() || peer.up();
         }
@@ -135,8 +135,8 @@ final class StopGuard {
 
     /** For a seat that is not heard. A refused connection shows nothing, since firewalls refuse connections too. */
     private boolean hasEnded(Peer peer, Member process) {
-        return process.equals(Roster.dead(peer.seat))
-                || deathWatch.anyoneSawDie(process)
+        return process.equals(ClusterConfig.dead(peer.seat))
+                || crashDetector.anyoneSawDie(process)
                 || (peer.lastBeacon() != null
                         && peer.process().equals(process)
                         && peer.standing().stopping());
@@ -165,7 +165,7 @@ final class StopGuard {
     }
 
     private boolean withThisNodeAMajority(Predicate<Peer> counts) {
-        return context.roster().hasMajority(seat -> seat.equals(context.name()) || counts.test(peers.get(seat)));
+        return context.config().hasMajority(seat -> seat.equals(context.name()) || counts.test(peers.get(seat)));
     }
 
     private void announce(Departure next) {

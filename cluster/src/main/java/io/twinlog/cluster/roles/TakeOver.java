@@ -1,10 +1,10 @@
 package io.twinlog.cluster.roles;
 
 import io.twinlog.cluster.disklog.DiskMember;
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.Peers;
-import io.twinlog.cluster.messages.Standing;
+import io.twinlog.cluster.messages.NodeState;
 import io.twinlog.ports.NodeLog;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Raft;
@@ -20,18 +20,18 @@ final class TakeOver {
     /** Time for a hand-over, and then for a trial write to stall and be reported. */
     private static final int WAIT_PATIENCES = 3;
 
-    private final Context context;
+    private final ClusterContext context;
     private final Peers peers;
     private long wellLedAt;
     private long triedAt;
 
-    TakeOver(Context context, Peers peers) {
+    TakeOver(ClusterContext context, Peers peers) {
         this.context = context;
         this.peers = peers;
         this.wellLedAt = context.now();
     }
 
-    void review(DiskMember disk, Standing own) {
+    void review(DiskMember disk, NodeState own) {
         long now = context.now();
         String leader = disk.group.leaderSeat();
         boolean unwell = leader != null && !own.leadsDisk() && leadsUnwell(peers.get(leader));
@@ -39,11 +39,11 @@ final class TakeOver {
             wellLedAt = now;
             return;
         }
-        if (now - Math.max(wellLedAt, triedAt) > context.pace.patience()) {
+        if (now - Math.max(wellLedAt, triedAt) > context.intervals.patience()) {
             triedAt = now;
             disk.tryWrite();
         }
-        long wait = WAIT_PATIENCES * context.pace.patience()
+        long wait = WAIT_PATIENCES * context.intervals.patience()
                 + context.settings.timing().diskStall().toNanos();
         Raft raft = disk.group.raft;
         if (unwell && now - wellLedAt > wait && own.diskQuick() && workingDisksCanElect(raft)) {

@@ -4,19 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.cluster.Seat;
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peers;
 import io.twinlog.cluster.messages.Boots;
-import io.twinlog.cluster.messages.Charter;
+import io.twinlog.cluster.messages.BootstrapConfig;
 import io.twinlog.cluster.messages.Departure;
 import io.twinlog.cluster.messages.DiskPhase;
 import io.twinlog.cluster.messages.DiskReport;
 import io.twinlog.cluster.messages.DiskTestimony;
 import io.twinlog.cluster.messages.Lineage;
+import io.twinlog.cluster.messages.NodeReport;
+import io.twinlog.cluster.messages.NodeState;
 import io.twinlog.cluster.messages.PeerMessage.Beacon;
-import io.twinlog.cluster.messages.Report;
 import io.twinlog.cluster.messages.Sighting;
-import io.twinlog.cluster.messages.Standing;
 import io.twinlog.cluster.messages.Testimony;
 import io.twinlog.cluster.messages.Vouching;
 import io.twinlog.ports.Clock;
@@ -39,7 +39,7 @@ class WitnessTest {
     private static final Member OUTVOTED = new Member("b", 7);
     private static final Configuration VOTERS = new Configuration(List.of(new Member("a", 6), OUTVOTED), List.of());
 
-    private final Context context = new Context(
+    private final ClusterContext context = new ClusterContext(
             ClusterSettings.defaults("a", SEATS),
             new Ports(idle(Clock.class), new Random(1), idle(PeerNetwork.class), idle(Store.class), idle(Store.class)));
     private final Peers peers = new Peers(context);
@@ -47,7 +47,7 @@ class WitnessTest {
 
     @BeforeEach
     void outvote() {
-        context.join(new Charter(1, 2, SEATS, VOTERS.voters(), 0, 1));
+        context.join(new BootstrapConfig(1, 2, SEATS, VOTERS.voters(), 0, 1));
         hearProcess(1);
         witness.noteOutvoted(OUTVOTED.seat(), OUTVOTED.id());
     }
@@ -67,10 +67,10 @@ class WitnessTest {
     }
 
     private void hearProcess(long process) {
-        Report report = new Report(
-                context.charter(),
-                context.roster(),
-                new Standing(0, 1, false, true, true, true, false, false, DiskPhase.ACTIVE, true, true, true, false),
+        NodeReport report = new NodeReport(
+                context.bootstrapConfig(),
+                context.config(),
+                new NodeState(0, 1, false, true, true, true, false, false, DiskPhase.ACTIVE, true, true, true, false),
                 new DiskReport(OUTVOTED.id(), 0, Boots.NONE, Position.START, VOTERS, 0, 0, List.of()),
                 0,
                 true,
@@ -83,7 +83,7 @@ class WitnessTest {
                 new Vouching(true, false, false, false, 0, List.of(), 0, 0, false, false),
                 Departure.NONE,
                 false,
-                context.pace.silence(),
+                context.intervals.silence(),
                 List.of());
         Beacon beacon = new Beacon(
                 "b:1", "a", process, 0, context.process.id(), Long.MAX_VALUE, 0, new byte[0], Lineage.UNKNOWN);

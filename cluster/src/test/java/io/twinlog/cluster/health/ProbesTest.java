@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.cluster.Seat;
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peers;
 import io.twinlog.cluster.membership.ProbedPath;
 import io.twinlog.cluster.messages.PeerCodec;
@@ -27,7 +27,7 @@ class ProbesTest {
     private static final long MS = 1_000_000;
 
     private final Machine machine = new Machine();
-    private final Context context = new Context(
+    private final ClusterContext context = new ClusterContext(
             ClusterSettings.defaults("b", List.of(new Seat("a", "a:1"), new Seat("b", "b:1"))),
             new Ports(machine, new Random(1), machine, null, null));
     private final Probes follower = new Probes(context, new Peers(context));

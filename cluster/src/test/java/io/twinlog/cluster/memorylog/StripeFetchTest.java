@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.cluster.Seat;
-import io.twinlog.cluster.membership.Context;
+import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.messages.PeerMessage.Place;
 import io.twinlog.cluster.messages.PeerMessage.Pulled;
 import io.twinlog.cluster.messages.PeerMessage.Stripe;
@@ -16,7 +16,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class StripeFetchTest {
-    private final Context context = new Context(
+    private final ClusterContext context = new ClusterContext(
             ClusterSettings.defaults("a", List.of(new Seat("a", "a:1"))),
             new Ports(new StoppedClock(), new Random(1), null, null, null));
     private final StripeFetch stripe = new StripeFetch(context, new Place(10, null, new Stripe(0, 2)));

@@ -3,7 +3,7 @@ package io.twinlog.cluster.messages;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.twinlog.cluster.OrderResult;
+import io.twinlog.cluster.AdminResult;
 import io.twinlog.cluster.Seat;
 import io.twinlog.cluster.messages.PeerMessage.BadCheckpoint;
 import io.twinlog.cluster.messages.PeerMessage.Beacon;
@@ -43,13 +43,13 @@ class PeerCodecTest {
     private static final Member MEMBER = new Member("n1", -7);
     private static final Configuration JOINT = new Configuration(List.of(MEMBER), List.of(new Member("n2", 9)));
     private static final Position POSITION = new Position(300, 4);
-    private static final Charter CHARTER = new Charter(-1, 2, SEATS, List.of(MEMBER), 3, 4);
-    private static final Roster ROSTER = new Roster(
+    private static final BootstrapConfig BOOTSTRAP_CONFIG = new BootstrapConfig(-1, 2, SEATS, List.of(MEMBER), 3, 4);
+    private static final ClusterConfig CONFIG = new ClusterConfig(
             5,
             new Epoch(6, JOINT, 7, "why"),
             SEATS,
             SEATS.subList(0, 1),
-            List.of(new Roster.Joiner(MEMBER, new Member("n1", 8))),
+            List.of(new ClusterConfig.Joiner(MEMBER, new Member("n1", 8))),
             SEATS.subList(1, 2));
     private static final List<Entry> ENTRIES = List.of(
             new Entry(1, 2, null, null),
@@ -68,7 +68,7 @@ class PeerCodecTest {
 
     @Test
     void aReportSurvivesTheWire() {
-        assertThat(Report.decode(report().encode())).isEqualTo(report());
+        assertThat(NodeReport.decode(report().encode())).isEqualTo(report());
     }
 
     @Test
@@ -112,14 +112,14 @@ class PeerCodecTest {
         return joined.toByteArray();
     }
 
-    private static Report report() {
-        Standing standing =
-                new Standing(1, 2, true, false, true, true, false, false, DiskPhase.COPYING, true, true, false, true);
+    private static NodeReport report() {
+        NodeState standing =
+                new NodeState(1, 2, true, false, true, true, false, false, DiskPhase.COPYING, true, true, false, true);
         DiskReport disk = new DiskReport(
                 1, 2, Boots.NONE.attempt(3), POSITION, JOINT, 4, 5, List.of(new Sighting(MEMBER, 6, 7, true, 8)));
-        return new Report(
-                CHARTER,
-                ROSTER,
+        return new NodeReport(
+                BOOTSTRAP_CONFIG,
+                CONFIG,
                 standing,
                 disk,
                 6,
@@ -187,17 +187,17 @@ class PeerCodecTest {
                         ENTRIES,
                         new PeerMessage.Part(POSITION, JOINT, new byte[2500], new byte[] {1})),
                 new Declined(1, true, "b:2"),
-                new News(CHARTER, ROSTER, Map.of("n1", "east-1")),
+                new News(BOOTSTRAP_CONFIG, CONFIG, Map.of("n1", "east-1")),
                 new CheckpointPull(1, 2, 3, new byte[0]),
                 new BadCheckpoint(),
                 new CheckpointPart(1, 2, 3, null),
                 new DeclareLost(1, 2, List.of("n1"), 0),
                 new ChangeSeats(1, List.of("n1"), SEATS, List.of()),
-                new OrderReply(1, true, new OrderResult(false, "no")),
+                new OrderReply(1, true, new AdminResult(false, "no")),
                 new PeerMessage.LargeProbe(5, true, new byte[3]),
                 new PeerMessage.LinkTrial(5, 6),
                 new PeerMessage.Probe(5, true, false, true),
-                new PeerMessage.ProbeReply(5, true, 7, new Vitals(1, 2, 3)),
+                new PeerMessage.ProbeReply(5, true, 7, new HealthReport(1, 2, 3)),
                 new PeerMessage.ProbeReply(5, false, 0, null),
                 new WarmUp());
         return Stream.concat(raft, others).toList();

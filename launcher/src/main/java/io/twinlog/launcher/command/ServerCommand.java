@@ -10,7 +10,7 @@ import io.twinlog.server.runtime.ServerSettings;
 import io.twinlog.server.runtime.SystemClock;
 import io.twinlog.server.storage.RocksLibrary;
 import io.twinlog.server.transport.Address;
-import io.twinlog.server.warmup.Rehearsal;
+import io.twinlog.server.warmup.StartupWarmup;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.security.Security;
@@ -79,7 +79,7 @@ public final class ServerCommand implements Callable<Integer> {
             while (!server.onLoop(Node::ready).join()) {
                 Thread.sleep(READY_POLL);
             }
-            Rehearsal.warmUp();
+            StartupWarmup.warmUp();
         }
         new CountDownLatch(1).await();
         return 0;

@@ -13,20 +13,20 @@ final class Checksums {
     private static final int REMEMBERED_MARKS = 256;
 
     final DiskChecksum disk;
-    private final LinkedHashMap<Long, Reading> atMarks = new LinkedHashMap<>();
+    private final LinkedHashMap<Long, ChecksumSample> atMarks = new LinkedHashMap<>();
 
     Checksums(DiskChecksum disk) {
         this.disk = disk;
     }
 
     /** Takes the checksum of the memory tables, which must be exactly at the mark. */
-    Reading takeAtMark(long markId, MemoryState memory, Tally slice) {
+    ChecksumSample takeAtMark(long markId, MemoryState memory, RowDigest slice) {
         long running = Stream.concat(
                         Slice.hiddenTables(memory),
                         memory.schema().tables().stream().map(TableRef::of))
                 .mapToLong(table -> runningSum(memory, table))
                 .sum();
-        Reading reading = new Reading(Storage.MEMORY, markId, running + slice.sum() + memory.position());
+        ChecksumSample reading = new ChecksumSample(Storage.MEMORY, markId, running + slice.sum() + memory.position());
         atMarks.put(markId, reading);
         if (atMarks.size() > REMEMBERED_MARKS) {
             atMarks.pollFirstEntry();
@@ -42,12 +42,12 @@ final class Checksums {
 
     /** This node's checksum at the place of another node's, if it knows it. */
     @Nullable
-    Reading atPlaceOf(Reading other) {
+    ChecksumSample atPlaceOf(ChecksumSample other) {
         return other.storage() == Storage.DISK ? disk.at(other.place()) : atMarks.get(other.place());
     }
 
     @Nullable
-    Reading latestAtMark() {
+    ChecksumSample latestAtMark() {
         return atMarks.isEmpty() ? null : atMarks.lastEntry().getValue();
     }
 

@@ -34,7 +34,7 @@ final class Comparison {
 
     private final Terms terms;
     private final List<String> seats;
-    private final Map<String, Note.Findings> findings;
+    private final Map<String, ChecksumMessage.Findings> findings;
     private final Map<TableRef, String> names;
     private final List<String> compared;
     private final List<VerifyReport.TableResult> tables = new ArrayList<>();
@@ -51,14 +51,14 @@ final class Comparison {
 
     private final List<String> rebuilt;
 
-    Comparison(Terms terms, Map<String, Note.Findings> findings, Map<TableRef, String> names) {
+    Comparison(Terms terms, Map<String, ChecksumMessage.Findings> findings, Map<TableRef, String> names) {
         this.terms = terms;
         this.seats = terms.seats();
         this.findings = findings;
         this.names = names;
-        compared = finished().map(Note.Findings::node).toList();
+        compared = finished().map(ChecksumMessage.Findings::node).toList();
         Stream.concat(
-                        finished().flatMap(node -> node.tallies().keySet().stream()),
+                        finished().flatMap(node -> node.digests().keySet().stream()),
                         terms.standing().all().stream().map(Dispute::table).filter(names::containsKey))
                 .distinct()
                 .sorted(Comparator.comparingInt(TableRef::id))
@@ -69,8 +69,8 @@ final class Comparison {
         rebuilt = chooseSeatsToRebuild();
     }
 
-    private Stream<Note.Findings> finished() {
-        return findings.values().stream().filter(found -> found.stage() == Note.Stage.FINISHED);
+    private Stream<ChecksumMessage.Findings> finished() {
+        return findings.values().stream().filter(found -> found.stage() == ChecksumMessage.Stage.FINISHED);
     }
 
     private List<String> seatsAmong(List<String> nodes) {
@@ -78,15 +78,15 @@ final class Comparison {
     }
 
     private void compare(TableRef table) {
-        Map<Tally, List<String>> sides = new LinkedHashMap<>();
-        Vote<Tally> vote = new Vote<>(seats.size());
+        Map<RowDigest, List<String>> sides = new LinkedHashMap<>();
+        ChecksumVote<RowDigest> vote = new ChecksumVote<>(seats.size());
         finished()
                 .filter(found -> !table.onDisk() || seats.contains(found.node()))
                 .forEach(found -> {
-                    Tally tally = found.tallies().getOrDefault(table, Tally.EMPTY);
-                    sides.computeIfAbsent(tally, _ -> new ArrayList<>()).add(found.node());
+                    RowDigest digest = found.digests().getOrDefault(table, RowDigest.EMPTY);
+                    sides.computeIfAbsent(digest, _ -> new ArrayList<>()).add(found.node());
                     if (seats.contains(found.node())) {
-                        vote.add(tally, table.onDisk() ? found.diskOrigin() : found.memoryOrigin());
+                        vote.add(digest, table.onDisk() ? found.diskOrigin() : found.memoryOrigin());
                     }
                 });
         // A dropped table's dispute is over, but rows that strayed into no table must still be decided.
@@ -98,10 +98,10 @@ final class Comparison {
             return;
         }
         List<String> knownRight = before == null ? seats : before.tied() ? List.of() : seatsAmong(before.nodes());
-        List<Tally> candidates = sidesWith(knownRight, sides);
+        List<RowDigest> candidates = sidesWith(knownRight, sides);
         // If all the seats that were right are absent, the rest must not outvote them.
         boolean awaited = candidates.isEmpty() && !knownRight.isEmpty();
-        Tally right = candidates.size() == 1
+        RowDigest right = candidates.size() == 1
                 ? candidates.getFirst()
                 : awaited ? null : vote.winner().orElse(null);
         if (right == null && before != null && terms.trusted() != null) {
@@ -127,7 +127,8 @@ final class Comparison {
                 disputes.add(new Dispute(table, false, before == null ? agreeing : stillRight(before, differing)));
             }
         }
-        Tally shown = right != null ? right : Collections.max(sides.keySet(), Comparator.comparingInt(vote::seatsFor));
+        RowDigest shown =
+                right != null ? right : Collections.max(sides.keySet(), Comparator.comparingInt(vote::seatsFor));
         tables.add(new VerifyReport.TableResult(name, table.storage(), shown.rows(), differing));
     }
 
@@ -143,14 +144,14 @@ final class Comparison {
                 .toList();
     }
 
-    private static List<Tally> sidesWith(Collection<String> nodes, Map<Tally, List<String>> sides) {
+    private static List<RowDigest> sidesWith(Collection<String> nodes, Map<RowDigest, List<String>> sides) {
         return sides.entrySet().stream()
                 .filter(side -> !Collections.disjoint(side.getValue(), nodes))
                 .map(Map.Entry::getKey)
                 .toList();
     }
 
-    private static String describe(Map<Tally, List<String>> sides) {
+    private static String describe(Map<RowDigest, List<String>> sides) {
         return sides.entrySet().stream()
                 .map(side -> String.join(" and ", side.getValue()) + " with "
                         + side.getKey().rows() + " rows")
@@ -191,11 +192,13 @@ final class Comparison {
     }
 
     /** What it shows, once its disputes are recorded. */
-    Note.Scope scope() {
+    ChecksumMessage.Scope scope() {
         if (compared.containsAll(seats) && disputes.isEmpty()) {
-            return Note.Scope.CLEAN;
+            return ChecksumMessage.Scope.CLEAN;
         }
-        return seatsAmong(compared).size() > seats.size() / 2 ? Note.Scope.RECORDED : Note.Scope.PARTIAL;
+        return seatsAmong(compared).size() > seats.size() / 2
+                ? ChecksumMessage.Scope.RECORDED
+                : ChecksumMessage.Scope.PARTIAL;
     }
 
     /** @param unfinished what to say of a node that was still reading */
@@ -228,11 +231,11 @@ final class Comparison {
     }
 
     private VerifyReport.NodeResult resultOf(String node, String unfinished) {
-        Note.Findings found = findings.get(node);
+        ChecksumMessage.Findings found = findings.get(node);
         if (found == null) {
             return new VerifyReport.NodeResult(node, VerifyReport.Outcome.NOT_COMPARED, "it did not answer", 0);
         }
-        boolean differs = found.stage() == Note.Stage.DIVERGED
+        boolean differs = found.stage() == ChecksumMessage.Stage.DIVERGED
                 || tables.stream().anyMatch(table -> table.differing().contains(node));
         String detail = switch (found.stage()) {
             case READING -> unfinished;

@@ -106,7 +106,7 @@ public final class DiskChecksum implements DiskMachine {
     }
 
     @Nullable
-    Reading latest() {
+    ChecksumSample latest() {
         return history.isEmpty() ? null : at(history.lastKey());
     }
 
@@ -116,9 +116,9 @@ public final class DiskChecksum implements DiskMachine {
 
     /** Null if this node has not come so far, or does not remember so far back. */
     @Nullable
-    Reading at(long index) {
+    ChecksumSample at(long index) {
         Map.Entry<Long, Long> change = history.floorEntry(index);
-        return change == null || !hasApplied(index) ? null : new Reading(Storage.DISK, index, change.getValue());
+        return change == null || !hasApplied(index) ? null : new ChecksumSample(Storage.DISK, index, change.getValue());
     }
 
     @Override
@@ -227,7 +227,7 @@ public final class DiskChecksum implements DiskMachine {
     }
 
     private static long link(long chain, int kind, byte[] key, byte[] rest) {
-        return key[0] == StoreKeys.ROWS ? chain * ODD + kind + Tally.hash(key, rest) : chain;
+        return key[0] == StoreKeys.ROWS ? chain * ODD + kind + RowDigest.hash(key, rest) : chain;
     }
 
     private void store(long index, long chain, WriteBatch effects) {

@@ -38,14 +38,14 @@ public final class Integrity {
     private final Ports ports;
     private final Engine engine;
     private final Origins origins;
-    private final Doubts doubts;
-    private final Appeals appeals;
+    private final DivergenceEvidence doubts;
+    private final VerificationScheduler verifications;
     private final boolean hasDisk;
     private final Checksums checksums;
-    private final Judge judge;
-    private final LinkedHashMap<Long, Survey> surveys = new LinkedHashMap<>();
-    private final List<Note.Verdict> verdicts = new ArrayList<>();
-    private @Nullable Marker marker;
+    private final DivergenceDetector judge;
+    private final LinkedHashMap<Long, VerificationScan> surveys = new LinkedHashMap<>();
+    private final List<ChecksumMessage.Verdict> verdicts = new ArrayList<>();
+    private @Nullable MarkWriter marker;
     private @Nullable Verification verification;
     private long dueAt = Long.MIN_VALUE;
     private long appealAt = Long.MIN_VALUE;
@@ -58,9 +58,10 @@ public final class Integrity {
         this.engine = engine;
         this.checksums = new Checksums(disk);
         this.origins = new Origins(logs, ports.tableStore(), checksums);
-        this.doubts = new Doubts(logs, ports.clock(), engine, disk, origins);
-        this.appeals = new Appeals(ports.random());
-        this.judge = new Judge(logs, ports.clock(), checksums, origins, doubts, () -> endSurveys(Note.Stage.DIVERGED));
+        this.doubts = new DivergenceEvidence(logs, ports.clock(), engine, disk, origins);
+        this.verifications = new VerificationScheduler(ports.random());
+        this.judge = new DivergenceDetector(
+                logs, ports.clock(), checksums, origins, doubts, () -> endSurveys(ChecksumMessage.Stage.DIVERGED));
         disk.listen(new DiskChecksum.Listener() {
             @Override
             public void onDiskMark(long id) {
@@ -70,7 +71,7 @@ public final class Integrity {
             @Override
             public void onDiskUnloaded() {
                 judge.forget(Storage.DISK);
-                endSurveys(Note.Stage.SPOILED);
+                endSurveys(ChecksumMessage.Stage.SPOILED);
             }
 
             @Override
@@ -131,7 +132,7 @@ public final class Integrity {
     /** One that only an appeal began is given up, since the caller wants the tables as they are now. */
     private Verification verificationToJoin() {
         long now = ports.clock().nowNanos();
-        Marker current = currentMarker(now);
+        MarkWriter current = currentMarker(now);
         if (current == null) {
             throw ErrorCode.UNAVAILABLE.failure("only the lock manager can verify, and this node is not it");
         }
@@ -139,7 +140,7 @@ public final class Integrity {
         if (verification == null
                 || !verification.isRunning()
                 || !(verification.hasCallers() || verification.isJudged())) {
-            Survey own = survey(ports.random().nextLong() | 1);
+            VerificationScan own = survey(ports.random().nextLong() | 1);
             verification =
                     new Verification(logs, current, doubts, own, engine.memory().schema(), now);
         }
@@ -151,25 +152,25 @@ public final class Integrity {
         MemoryState state = engine.memory();
         doubts.followNote();
         doubts.invalidations.readNotes();
-        switch (Mark.decode(encoded)) {
-            case Mark.Routine mark -> {
+        switch (ChecksumMark.decode(encoded)) {
+            case ChecksumMark.Routine mark -> {
                 checksums.takeAtMark(
-                        mark.memory().place(), state, mark.slice().read(state).tally());
+                        mark.memory().place(), state, mark.slice().read(state).digest());
                 boolean memoryDiffers = judge.compareWithLockManager(mark.memory());
                 boolean diskDiffers = hasDisk && mark.disk() != null && judge.compareWithLockManager(mark.disk());
                 if (memoryDiffers || diskDiffers) {
                     wake();
                 }
             }
-            case Mark.Step step ->
-                survey(step.verification()).take(step, step.slice().read(state).tally());
+            case ChecksumMark.Step step ->
+                survey(step.verification()).take(step, step.slice().read(state).digest());
         }
     }
 
     public void onMemoryCleared() {
         checksums.forgetMemory();
         judge.forget(Storage.MEMORY);
-        endSurveys(Note.Stage.SPOILED);
+        endSurveys(ChecksumMessage.Stage.SPOILED);
         origins.setMemoryCopied(false);
         doubts.readNote();
     }
@@ -182,11 +183,11 @@ public final class Integrity {
 
     /** Returns false if the message is not for this class. */
     public boolean onMessage(String from, byte[] message) {
-        if (message.length == 0 || Byte.toUnsignedInt(message[0]) != Note.PREFIX) {
+        if (message.length == 0 || Byte.toUnsignedInt(message[0]) != ChecksumMessage.PREFIX) {
             return false;
         }
         try {
-            onNote(from, Note.decode(message));
+            onNote(from, ChecksumMessage.decode(message));
         } catch (MalformedException malformed) {
             LOG.warn("Dropped a message from {}: {}", from, malformed.getMessage());
         }
@@ -194,32 +195,33 @@ public final class Integrity {
         return true;
     }
 
-    private void onNote(String from, Note note) {
+    private void onNote(String from, ChecksumMessage note) {
         switch (note) {
-            case Note.Question question -> judge.onQuestion(from, question.reading());
-            case Note.Answer answer -> {
+            case ChecksumMessage.Question question -> judge.onQuestion(from, question.reading());
+            case ChecksumMessage.Answer answer -> {
                 judge.onAnswer(from, answer);
                 if (!doubts.isDisputed(Storage.MEMORY)) {
                     origins.onAnswer(from, answer.reading());
                 }
             }
-            case Note.Appeal _ -> onAppeal(from);
-            case Note.Invalidate wanted -> {
+            case ChecksumMessage.Appeal _ -> onAppeal(from);
+            case ChecksumMessage.Invalidate wanted -> {
                 if (logs.leadership() != 0) {
                     doubts.invalidations.onDifference(wanted.storage());
                 }
             }
-            case Note.Verdict verdict -> verdicts.add(verdict);
-            case Note.Findings findings ->
+            case ChecksumMessage.Verdict verdict -> verdicts.add(verdict);
+            case ChecksumMessage.Findings findings ->
                 verdictOn(findings, from).ifPresent(verdict -> logs.send(from, Lane.CONTROL, verdict.encode()));
         }
     }
 
-    private Optional<Note.Verdict> verdictOn(Note.Findings findings, @Nullable String from) {
+    private Optional<ChecksumMessage.Verdict> verdictOn(ChecksumMessage.Findings findings, @Nullable String from) {
         return verification != null && verification.id == findings.verification()
                 ? Optional.ofNullable(
                         verification.hear(findings, from, ports.clock().nowNanos()))
-                : Optional.of(new Note.Verdict(findings.verification(), List.of(), Note.Scope.PARTIAL));
+                : Optional.of(
+                        new ChecksumMessage.Verdict(findings.verification(), List.of(), ChecksumMessage.Scope.PARTIAL));
     }
 
     /** Never call it from within the logs. Returns the nanoseconds until it, or what it has set going, next has work. */
@@ -229,7 +231,7 @@ public final class Integrity {
         if (now < dueAt) {
             return dueAt - now;
         }
-        dueAt = now + Marker.BUSY_PERIOD_NANOS;
+        dueAt = now + MarkWriter.BUSY_PERIOD_NANOS;
         long divergences = judge.divergences();
         long wait = judge.poll(now);
         report(now);
@@ -241,7 +243,7 @@ public final class Integrity {
         doubts.review();
         origins.seekAgreement(now);
         appeal(now);
-        Marker current = currentMarker(now);
+        MarkWriter current = currentMarker(now);
         boolean marked = current != null && current.poll(now);
         if (current == null) {
             doubts.invalidations.askLockManager();
@@ -251,7 +253,7 @@ public final class Integrity {
         if (current != null
                 && engine.isWhole()
                 && (verification == null || !verification.isRunning())
-                && appeals.takeDue(now)) {
+                && verifications.takeDue(now)) {
             var _ = verificationToJoin();
         }
         if (verification != null && verification.isRunning()) {
@@ -260,14 +262,14 @@ public final class Integrity {
             // Its disputes have been proposed, and the logs have yet to send them.
             marked |= verification.isJudged() && !judged;
             if (!verification.isRunning()) {
-                appeals.onComparisonEnded(now);
+                verifications.onComparisonEnded(now);
                 reportAtOnce();
             }
         }
         // A comparison that has been judged needs the lead until it has sent its verdicts.
         boolean announcing = verification != null && verification.isRunning() && verification.isJudged();
         logs.yieldLeadTo(announcing ? List.of() : doubts.betterSeats());
-        dueAt = Math.min(dueAt, now + Math.min(wait, Marker.BUSY_PERIOD_NANOS));
+        dueAt = Math.min(dueAt, now + Math.min(wait, MarkWriter.BUSY_PERIOD_NANOS));
         return marked || judge.divergences() != divergences || dueAt <= now ? 0 : dueAt - now;
     }
 
@@ -279,21 +281,21 @@ public final class Integrity {
         if (logs.leadership() != 0) {
             onAppeal(logs.name());
         } else if (logs.status().ready()) {
-            logs.send(logs.leaderAddress(), Lane.CONTROL, new Note.Appeal().encode());
+            logs.send(logs.leaderAddress(), Lane.CONTROL, new ChecksumMessage.Appeal().encode());
         }
     }
 
     private void onAppeal(String from) {
         if (logs.leadership() != 0) {
-            appeals.add(from);
+            verifications.add(from);
         }
     }
 
-    private @Nullable Marker currentMarker(long now) {
+    private @Nullable MarkWriter currentMarker(long now) {
         if (logs.leadership() == 0) {
             marker = null;
         } else if (marker == null || marker.leadership != logs.leadership()) {
-            marker = new Marker(logs, ports.random(), engine, doubts, checksums, this::wake, now);
+            marker = new MarkWriter(logs, ports.random(), engine, doubts, checksums, this::wake, now);
         }
         return marker;
     }
@@ -303,8 +305,8 @@ public final class Integrity {
             return;
         }
         reportAt = now + REPORT_PERIOD_NANOS;
-        for (Survey survey : surveys.values()) {
-            Note.Findings findings = survey.findings(logs.name(), judge.divergences(), origins);
+        for (VerificationScan survey : surveys.values()) {
+            ChecksumMessage.Findings findings = survey.findings(logs.name(), judge.divergences(), origins);
             if (logs.leadership() != 0 || (verification != null && verification.id == survey.verification)) {
                 verdictOn(findings, null).ifPresent(verdicts::add);
             } else {
@@ -313,41 +315,41 @@ public final class Integrity {
         }
     }
 
-    private void obey(Note.Verdict verdict) {
-        Survey survey = surveys.remove(verdict.verification());
+    private void obey(ChecksumMessage.Verdict verdict) {
+        VerificationScan survey = surveys.remove(verdict.verification());
         if (survey == null) {
             return;
         }
         if (survey.stands() && !verdict.differing().isEmpty()) {
             boolean onDisk = verdict.differing().stream().anyMatch(TableRef::onDisk);
             Storage storage = onDisk ? Storage.DISK : Storage.MEMORY;
-            if (hasDisk && verdict.scope() == Note.Scope.PARTIAL) {
+            if (hasDisk && verdict.scope() == ChecksumMessage.Scope.PARTIAL) {
                 // It comes from release 0.5, which lets a copy vote with its source.
                 verdict.differing().stream().map(TableRef::storage).distinct().forEach(doubts::withholdUntilCompared);
             } else {
                 judge.convict(storage, FULL_COMPARISON);
             }
-        } else if (survey.stands() && verdict.scope() != Note.Scope.PARTIAL) {
-            origins.onCompared(verdict.scope() == Note.Scope.CLEAN);
-            doubts.onCompared(verdict.scope() == Note.Scope.CLEAN);
+        } else if (survey.stands() && verdict.scope() != ChecksumMessage.Scope.PARTIAL) {
+            origins.onCompared(verdict.scope() == ChecksumMessage.Scope.CLEAN);
+            doubts.onCompared(verdict.scope() == ChecksumMessage.Scope.CLEAN);
         }
-        survey.end(Note.Stage.SPOILED);
+        survey.end(ChecksumMessage.Stage.SPOILED);
     }
 
-    private Survey survey(long id) {
-        Survey survey = surveys.get(id);
+    private VerificationScan survey(long id) {
+        VerificationScan survey = surveys.get(id);
         if (survey == null) {
-            survey = new Survey(id, hasDisk, this::reportAtOnce);
+            survey = new VerificationScan(id, hasDisk, this::reportAtOnce);
             surveys.put(id, survey);
             if (surveys.size() > MAX_SURVEYS) {
-                surveys.pollFirstEntry().getValue().end(Note.Stage.SPOILED);
+                surveys.pollFirstEntry().getValue().end(ChecksumMessage.Stage.SPOILED);
             }
             reportAtOnce();
         }
         return survey;
     }
 
-    private void endSurveys(Note.Stage how) {
+    private void endSurveys(ChecksumMessage.Stage how) {
         surveys.values().forEach(survey -> survey.end(how));
     }
 

@@ -60,8 +60,8 @@ final class Invalidations {
         if (!owed.isEmpty() && clock.nowNanos() >= askAt && logs.status().ready()) {
             askAt = clock.nowNanos() + ASK_PERIOD_NANOS;
             owed.keySet()
-                    .forEach(kind ->
-                            logs.send(logs.leaderAddress(), Lane.CONTROL, new Note.Invalidate(kind.storage).encode()));
+                    .forEach(kind -> logs.send(
+                            logs.leaderAddress(), Lane.CONTROL, new ChecksumMessage.Invalidate(kind.storage).encode()));
         }
     }
 }

@@ -11,12 +11,12 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Whose witness this node's tables are in a {@link Vote}. A copy of the disk tables stands for its source until a full
+ * Whose witness this node's tables are in a {@link ChecksumVote}. A copy of the disk tables stands for its source until a full
  * comparison finds all seats the same. A copy of the memory tables works its checksum out from the rows that it got, so it
  * is enough that a majority of the seats, without itself, has that checksum too.
  */
 final class Origins {
-    private static final Provenance UNREAD = new Provenance(Vote.UNKNOWN_ORIGIN, false);
+    private static final Provenance UNREAD = new Provenance(ChecksumVote.UNKNOWN_ORIGIN, false);
 
     private final Logs logs;
     private final Store tables;
@@ -38,9 +38,9 @@ final class Origins {
 
     String of(Storage storage) {
         if (storage == Storage.DISK) {
-            return disk.isMixed() ? Vote.UNKNOWN_ORIGIN : disk.origin();
+            return disk.isMixed() ? ChecksumVote.UNKNOWN_ORIGIN : disk.origin();
         }
-        return memoryCopied ? Vote.UNKNOWN_ORIGIN : logs.name();
+        return memoryCopied ? ChecksumVote.UNKNOWN_ORIGIN : logs.name();
     }
 
     boolean isDiskSuspect() {
@@ -84,19 +84,19 @@ final class Origins {
 
     /** Asks the other seats for their checksums, while this seat's memory tables are only a copy. */
     void seekAgreement(long now) {
-        Reading own = checksums.latestAtMark();
-        if (own == null || now < askAt || !Vote.UNKNOWN_ORIGIN.equals(of(Storage.MEMORY))) {
+        ChecksumSample own = checksums.latestAtMark();
+        if (own == null || now < askAt || !ChecksumVote.UNKNOWN_ORIGIN.equals(of(Storage.MEMORY))) {
             return;
         }
-        askAt = now + Marker.BUSY_PERIOD_NANOS;
+        askAt = now + MarkWriter.BUSY_PERIOD_NANOS;
         for (Seat seat : logs.seats()) {
             if (!seat.name().equals(logs.name()) && !agreeing.contains(seat.address())) {
-                logs.send(seat.address(), Lane.CONTROL, new Note.Question(own).encode());
+                logs.send(seat.address(), Lane.CONTROL, new ChecksumMessage.Question(own).encode());
             }
         }
     }
 
-    void onAnswer(String from, Reading theirs) {
+    void onAnswer(String from, ChecksumSample theirs) {
         if (memoryCopied && theirs.storage() == Storage.MEMORY && theirs.equals(checksums.atPlaceOf(theirs))) {
             List<String> seats = logs.seatAddresses();
             agreeing.add(from);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** A stretch of one memory table or index: the rows after a key, up to the one that reaches a size. */
 record Slice(int tableId, byte @Nullable [] after, int maxBytes) {
     /** @param lastKey null if the table ended within the slice */
-    record Content(Tally tally, byte @Nullable [] lastKey) {}
+    record Content(RowDigest digest, byte @Nullable [] lastKey) {}
 
     static Slice first(int maxBytes) {
         return new Slice(TableRef.LEASES.id(), null, maxBytes);
@@ -31,7 +31,7 @@ record Slice(int tableId, byte @Nullable [] after, int maxBytes) {
         if (table != null) {
             table.scan(new byte[0], null, after, reader::visit);
         }
-        return new Content(new Tally(reader.rows, reader.sum), reader.lastKey);
+        return new Content(new RowDigest(reader.rows, reader.sum), reader.lastKey);
     }
 
     /** This slice, or the start of the next table if its own has been dropped. Null if there is none. */

@@ -38,15 +38,15 @@ final class Verification {
 
     final long id;
     private final Logs logs;
-    private final Marker marker;
-    private final Doubts doubts;
-    private final Survey own;
+    private final MarkWriter marker;
+    private final DivergenceEvidence doubts;
+    private final VerificationScan own;
     private final long begunAt;
     /** Those that are compared. A seat may have another by the end. */
     private final Map<String, Long> disks;
 
     private final Map<TableRef, String> names;
-    private final Map<String, Note.Findings> findings = new TreeMap<>();
+    private final Map<String, ChecksumMessage.Findings> findings = new TreeMap<>();
     private final Map<String, String> addresses = new TreeMap<>();
     private final Map<String, Long> movedAt = new HashMap<>();
     private final List<Consumer<VerifyReport>> callers = new ArrayList<>();
@@ -57,9 +57,10 @@ final class Verification {
     private @Nullable Comparison result;
 
     /** Null until the result has been announced. That waits for its disputes to be in both logs. */
-    private Note.@Nullable Scope scope;
+    private ChecksumMessage.@Nullable Scope scope;
 
-    Verification(Logs logs, Marker marker, Doubts doubts, Survey own, Schema schema, long now) {
+    Verification(
+            Logs logs, MarkWriter marker, DivergenceEvidence doubts, VerificationScan own, Schema schema, long now) {
         this.id = own.verification;
         this.logs = logs;
         this.marker = marker;
@@ -96,20 +97,20 @@ final class Verification {
         return seat.equals(trusted);
     }
 
-    private Note.@Nullable Verdict verdictOn(String node) {
+    private ChecksumMessage.@Nullable Verdict verdictOn(String node) {
         if (result == null || scope == null) {
             return null;
         }
-        boolean binding = scope != Note.Scope.PARTIAL;
-        return new Note.Verdict(id, binding ? result.outvotedIn(node) : List.of(), scope);
+        boolean binding = scope != ChecksumMessage.Scope.PARTIAL;
+        return new ChecksumMessage.Verdict(id, binding ? result.outvotedIn(node) : List.of(), scope);
     }
 
     /** Returns the verdict on that node, once there is one. The address is null for this node. */
-    Note.@Nullable Verdict hear(Note.Findings found, @Nullable String address, long now) {
+    ChecksumMessage.@Nullable Verdict hear(ChecksumMessage.Findings found, @Nullable String address, long now) {
         if (result != null) {
             return verdictOn(found.node());
         }
-        Note.Findings before = findings.get(found.node());
+        ChecksumMessage.Findings before = findings.get(found.node());
         boolean news = before == null
                 ? findings.size() < MAX_NODES
                 : found.stage().compareTo(before.stage()) > 0
@@ -144,15 +145,15 @@ final class Verification {
         return Long.MAX_VALUE;
     }
 
-    private Mark step(MemoryState tail) {
+    private ChecksumMark step(MemoryState tail) {
         Slice wanted = Objects.requireNonNull(slice);
         Slice existing = wanted.within(tail);
         // If the last table was dropped meanwhile, the final step reads nothing.
         Slice now = existing == null ? new Slice(Integer.MAX_VALUE, null, 0) : existing;
         Slice.Content content = now.read(tail);
         slice = existing == null ? null : now.next(content, tail);
-        Mark.Step step = new Mark.Step(id, steps++, now, slice == null, true);
-        own.take(step, content.tally());
+        ChecksumMark.Step step = new ChecksumMark.Step(id, steps++, now, slice == null, true);
+        own.take(step, content.digest());
         return step;
     }
 
@@ -161,8 +162,8 @@ final class Verification {
     }
 
     private boolean isAwaited(String node, long now) {
-        Note.Findings found = findings.get(node);
-        return (found == null || found.stage() == Note.Stage.READING)
+        ChecksumMessage.Findings found = findings.get(node);
+        return (found == null || found.stage() == ChecksumMessage.Stage.READING)
                 && now - movedAt.getOrDefault(node, begunAt) < (found == null ? SILENCE_NANOS : PATIENCE_NANOS);
     }
 
@@ -181,9 +182,9 @@ final class Verification {
 
     private void announce(boolean recorded, String unfinished) {
         Comparison compared = judge();
-        scope = recorded ? compared.scope() : Note.Scope.PARTIAL;
-        if (scope == Note.Scope.CLEAN && !disks.equals(logs.diskIds())) {
-            scope = Note.Scope.RECORDED;
+        scope = recorded ? compared.scope() : ChecksumMessage.Scope.PARTIAL;
+        if (scope == ChecksumMessage.Scope.CLEAN && !disks.equals(logs.diskIds())) {
+            scope = ChecksumMessage.Scope.RECORDED;
         }
         if (!recorded && !compared.disputes().equals(marker.disputes())) {
             doubts.onUnrecorded();

@@ -1,10 +1,10 @@
 package io.twinlog.node.leader;
 
-import io.twinlog.node.sessions.DiskLog;
+import io.twinlog.node.sessions.DiskCommitQueue;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
-import io.twinlog.transactions.admission.Line;
-import io.twinlog.transactions.execute.Room;
+import io.twinlog.transactions.admission.AdmissionQueue;
+import io.twinlog.transactions.execute.MemoryQuota;
 import io.twinlog.transactions.locks.LockOwner;
 import io.twinlog.transactions.locks.LockTable;
 import io.twinlog.transactions.state.CallId;
@@ -35,7 +35,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  *   <li>it is answered when the publish is committed. A keyed request also waits until the disk log has its version.
  * </ol>
  */
-final class DiskCommits implements DiskLog {
+final class DiskCommits implements DiskCommitQueue {
     private static final int MAX_UNSETTLED = 50_000;
     private static final long BEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final int CALLERS_FOR_A_BEAT = 3;
@@ -51,7 +51,7 @@ final class DiskCommits implements DiskLog {
         final CallId call;
         final LockOwner locks;
         final long growthBytes;
-        final Line.Pass pass;
+        final AdmissionQueue.Pass pass;
         final long submittedNanos;
         final int chainLength;
         Consumer<Reply> caller;
@@ -73,8 +73,8 @@ final class DiskCommits implements DiskLog {
     private final long registration;
     private final Sequencer sequencer;
     private final LockTable locks;
-    private final Room room;
-    private final OutcomeRoom outcomeRoom;
+    private final MemoryQuota room;
+    private final OutcomeQuota outcomeRoom;
 
     /** For each client, a number that none of its disk commits is above. */
     private final Long2LongHashMap highestSequences = new Long2LongHashMap(0);
@@ -98,11 +98,11 @@ final class DiskCommits implements DiskLog {
     private boolean keepsFormerTables;
     private volatile String trouble = "";
 
-    DiskCommits(EngineContext context, long registration, Sequencer sequencer, LockTable locks, Room room) {
+    DiskCommits(EngineContext context, long registration, Sequencer sequencer, LockTable locks, MemoryQuota room) {
         this.room = room;
         this.pacer = new Pacer(BEAT_NANOS, CALLERS_FOR_A_BEAT, context.clock().nowNanos());
         context.disk().outcomes().keySet().forEach(this::noteSequence);
-        this.outcomeRoom = new OutcomeRoom(context.clock(), context.settings().pendingBytes());
+        this.outcomeRoom = new OutcomeQuota(context.clock(), context.settings().pendingBytes());
         context.disk().outcomes().forEach((call, outcome) -> {
             outcomeRoom.take(call.clientId(), outcome.result().length);
             outcomeRoom.onPublished(call.clientId(), outcome.result().length);
@@ -157,7 +157,7 @@ final class DiskCommits implements DiskLog {
         }
     }
 
-    OutcomeRoom outcomeRoom() {
+    OutcomeQuota outcomeRoom() {
         return outcomeRoom;
     }
 

@@ -4,9 +4,9 @@ import io.twinlog.cluster.Logs;
 import io.twinlog.node.sessions.Worker;
 import io.twinlog.ports.Clock;
 import io.twinlog.ports.Threads;
-import io.twinlog.transactions.admission.Line;
+import io.twinlog.transactions.admission.AdmissionQueue;
 import io.twinlog.transactions.commit.Counters;
-import io.twinlog.transactions.commit.Gate;
+import io.twinlog.transactions.commit.Safepoint;
 import io.twinlog.transactions.diskrows.DiskRows;
 import io.twinlog.transactions.state.DiskState;
 import io.twinlog.transactions.state.MemoryState;
@@ -17,13 +17,13 @@ public record EngineContext(
         EngineSettings settings,
         Clock clock,
         Threads threads,
-        Gate gate,
+        Safepoint safepoint,
         Logs logs,
         MemoryState memory,
         DiskState disk,
         DiskRows diskRows,
         DiskRows.Reader diskReader,
-        Line diskLine,
+        AdmissionQueue diskLine,
         List<Worker> workers,
         Counters counters) {
     public EngineContext with(MemoryState newMemory) {
@@ -31,7 +31,7 @@ public record EngineContext(
                 settings,
                 clock,
                 threads,
-                gate,
+                safepoint,
                 logs,
                 newMemory,
                 disk,

@@ -1,6 +1,6 @@
 package io.twinlog.node.leader;
 
-import io.twinlog.transactions.admission.Budget;
+import io.twinlog.transactions.admission.HeapBudget;
 import java.time.Duration;
 
 /**
@@ -11,7 +11,7 @@ import java.time.Duration;
  * @param cacheBytes the most for disk rows kept in memory
  * @param historyBytes the most for replaced rows, kept for watches that resume
  * @param recentBytes the most for published disk writes kept in memory until the table store has them
- * @param pendingBytes each stage of the callers' {@link Budget}; also disk commits on their way, and results not yet confirmed
+ * @param pendingBytes each stage of the callers' {@link HeapBudget}; also disk commits on their way, and results not yet confirmed
  * @param batchBytes an entry of the memory log is sent at once when it is this large
  * @param copyPartBytes rows in one part of a streamed copy
  * @param sessionTimeout how long a silent client's outcomes are kept

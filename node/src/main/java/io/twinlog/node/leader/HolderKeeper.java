@@ -28,7 +28,7 @@ public final class HolderKeeper {
         this.ownCalls = new OwnCalls(context.workers().getLast());
     }
 
-    /** With the registration, while the gate is shut. */
+    /** With the registration, at a safepoint. */
     public void close() {
         ownCalls.close();
     }

@@ -40,7 +40,7 @@ final class IndexBuilder {
     private final Deque<Page> pages = new ArrayDeque<>();
     private final EngineContext context;
     private final OwnCalls ownCalls;
-    private final Notes progress;
+    private final ProgressNotes progress;
     private long idleAtRevision = -1;
     private boolean finishing;
     private int pagesAtOnce;
@@ -51,7 +51,7 @@ final class IndexBuilder {
     private @Nullable String verdict;
 
     IndexBuilder(EngineContext context, Sequencer sequencer, OwnCalls ownCalls) {
-        this.progress = new Notes(context, sequencer, Notes.Topic.INDEX_BUILD);
+        this.progress = new ProgressNotes(context, sequencer, ProgressNotes.Topic.INDEX_BUILD);
         this.context = context;
         this.ownCalls = ownCalls;
     }

@@ -7,9 +7,9 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Reply;
-import io.twinlog.transactions.admission.Binding;
-import io.twinlog.transactions.execute.Lease;
+import io.twinlog.transactions.admission.SessionBinding;
 import io.twinlog.transactions.execute.LeaseOperations;
+import io.twinlog.transactions.execute.LeaseRow;
 import io.twinlog.transactions.execute.OpenLeases;
 import io.twinlog.transactions.execute.Operation;
 import io.twinlog.transactions.execute.Workspace;
@@ -25,7 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Grants, renews and closes leases. Only the loop writes their rows, at the gate, so workers can rely on what they have seen of them. */
+/** Grants, renews and closes leases. Only the loop writes their rows, at a safepoint, so workers can rely on what they have seen of them. */
 public final class LeaseCalls {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -55,7 +55,7 @@ public final class LeaseCalls {
         this.keeper = keeper;
     }
 
-    public void take(Link link, HandedCall call) {
+    public void take(ClientLink link, HandedCall call) {
         String principal = link.connection().principal();
         switch (call.request().command()) {
             case Command.GrantLease grant ->
@@ -73,9 +73,9 @@ public final class LeaseCalls {
         }
     }
 
-    /** Every client renews all the time, so the usual renewal leaves the gate open. */
-    private void renew(Link link, HandedCall call, LeaseId id, String principal) {
-        Lease lease = openLeases.find(id.granted());
+    /** Every client renews all the time, so the usual renewal needs no safepoint. */
+    private void renew(ClientLink link, HandedCall call, LeaseId id, String principal) {
+        LeaseRow lease = openLeases.find(id.granted());
         long epoch = context.memory().epoch();
         if (lease == null
                 || context.memory().tables().quarantine().withholds(TableRef.LEASES)
@@ -144,7 +144,7 @@ public final class LeaseCalls {
     /** Returns false if it has met a lock. Otherwise the caller gets its answer, unless it has moved on and will ask again. */
     private boolean attempt(
             @Nullable HandedCall call, Consumer<Reply> caller, @Nullable LockOwner owner, Operation operation) {
-        Binding binding = call == null ? null : call.binding();
+        SessionBinding binding = call == null ? null : call.binding();
         long sequence = call == null ? 0 : call.request().sequence();
         MemoryState memory = context.memory();
         if (binding != null && !binding.isLive()) {
@@ -158,7 +158,7 @@ public final class LeaseCalls {
                             "its time ran out before it could run, or while it waited for a lock");
                 }
             }
-            if (sequencer.runAtGate(operation, owner, binding, sequence, result) != null) {
+            if (sequencer.runAtSafepoint(operation, owner, binding, sequence, result) != null) {
                 return false;
             }
             sequencer.hold(caller, new Reply.Done(sequence, memory.epoch(), memory.position(), result.toByteArray()));

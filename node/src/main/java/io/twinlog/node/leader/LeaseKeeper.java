@@ -5,8 +5,8 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Version;
-import io.twinlog.transactions.execute.Lease;
 import io.twinlog.transactions.execute.LeaseOperations;
+import io.twinlog.transactions.execute.LeaseRow;
 import io.twinlog.transactions.execute.Operation;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -44,7 +44,7 @@ final class LeaseKeeper {
     private final Sequencer sequencer;
 
     private final LeaseSweeper sweeper;
-    private final Silences silences;
+    private final IdleTimes silences;
     /** The deadline of every open lease, by the lease's number. */
     private final Map<Long, Deadline> deadlines = new HashMap<>();
     /** The deadlines in order of time, without those of leases that are being closed. */
@@ -64,14 +64,14 @@ final class LeaseKeeper {
 
         this.sweeper = new LeaseSweeper(context, sequencer, ownCalls);
         this.startNanos = this.lastTickNanos = context.clock().nowNanos();
-        List<Lease> leases = Lease.all(context.memory());
-        this.silences = new Silences(
-                new Notes(context, sequencer, Notes.Topic.LEASE_SILENCE),
+        List<LeaseRow> leases = LeaseRow.all(context.memory());
+        this.silences = new IdleTimes(
+                new ProgressNotes(context, sequencer, ProgressNotes.Topic.LEASE_SILENCE),
                 leases.stream()
                         .filter(lease -> !lease.closed())
-                        .map(Lease::number)
+                        .map(LeaseRow::number)
                         .toList());
-        for (Lease lease : leases) {
+        for (LeaseRow lease : leases) {
             if (lease.closed()) {
                 sweeper.add(lease.number());
             } else {
@@ -99,7 +99,7 @@ final class LeaseKeeper {
         };
     }
 
-    void renewed(Lease lease) {
+    void renewed(LeaseRow lease) {
         silences.heard(lease.number());
         extend(lease.number(), TimeUnit.MILLISECONDS.toNanos(lease.ttlMs()));
     }

@@ -97,7 +97,7 @@ final class LeaseSweeper {
         if (toList.isEmpty()) {
             return;
         }
-        MemoryStore store = context.memory().tables().store(context.gate().shut());
+        MemoryStore store = context.memory().tables().store(context.safepoint().stopWorkers());
         Map<MemoryTable, Table> tables = memoryTables();
         List<LeasedRow> found = new ArrayList<>();
         MutableLong room = new MutableLong(DELETE_BYTES);
@@ -160,7 +160,7 @@ final class LeaseSweeper {
             some.add(emptied.removeFirst());
         }
         if (!some.isEmpty()
-                && sequencer.runAtGate(LeaseOperations.remove(some), null, null, 0, new ByteSink(0)) != null) {
+                && sequencer.runAtSafepoint(LeaseOperations.remove(some), null, null, 0, new ByteSink(0)) != null) {
             emptied.addAll(some);
         }
     }

@@ -1,9 +1,9 @@
 package io.twinlog.node.leader;
 
 import io.twinlog.node.sessions.OwnCalls;
-import io.twinlog.node.sessions.View;
-import io.twinlog.transactions.execute.Lease;
-import io.twinlog.transactions.execute.Room;
+import io.twinlog.node.sessions.TableView;
+import io.twinlog.transactions.execute.LeaseRow;
+import io.twinlog.transactions.execute.MemoryQuota;
 import io.twinlog.transactions.locks.LockTable;
 import io.twinlog.transactions.state.MemoryEntry;
 import io.twinlog.transactions.state.TableRef;
@@ -23,7 +23,7 @@ public final class LockManager {
     private final long registration;
     private final LockTable locks = new LockTable();
 
-    private final Room room;
+    private final MemoryQuota room;
     private final Sequencer sequencer;
     private final DiskCommits diskCommits;
     private final Settler settler;
@@ -42,16 +42,17 @@ public final class LockManager {
     public LockManager(EngineContext context, long registration, SeatClocks.Asker clockAsker) {
         this.context = context;
         this.registration = registration;
-        context.gate().shut();
+        context.safepoint().stopWorkers();
         locks.whenContended(context.threads()::wakeLoop);
-        room = new Room(
+        room = new MemoryQuota(
                 context.memory(),
                 context.settings().tableBytes(),
                 context.settings().pendingBytes());
         sequencer = new Sequencer(context, registration, locks, room);
         diskCommits = new DiskCommits(context, registration, sequencer, locks, room);
         diskCommits.publish();
-        settler = new Settler(context, registration, new Orphans(context, sequencer), diskCommits.outcomeRoom());
+        settler =
+                new Settler(context, registration, new OrphanedOutcomes(context, sequencer), diskCommits.outcomeRoom());
         ownCalls = new OwnCalls(context.workers().getLast());
         sessions = new SessionKeeper(context, registration, sequencer, diskCommits, room);
         resends = new Resends(context, sequencer, diskCommits);
@@ -78,8 +79,8 @@ public final class LockManager {
         return sessions;
     }
 
-    public void goodbye(Link link) {
-        Client client = link.client;
+    public void goodbye(ClientLink link) {
+        ClientState client = link.client;
         if (client != null) {
             settler.onGoodbye(client.id);
             sessions.close(client);
@@ -87,8 +88,8 @@ public final class LockManager {
     }
 
     /** What the workers run calls against. */
-    public View view() {
-        return new View.Leading(context.memory(), sequencer.tail(), locks, room, diskCommits, resends);
+    public TableView view() {
+        return new TableView.Leading(context.memory(), sequencer.tail(), locks, room, diskCommits, resends);
     }
 
     public LeaseCalls leaseCalls() {
@@ -138,7 +139,7 @@ public final class LockManager {
         wait = Math.min(wait, tendsLeases() ? leaseCalls.poll(nowNanos) : Long.MAX_VALUE);
         wait = Math.min(wait, proposeToDisk(nowNanos));
         if (!tailReaders.isEmpty()) {
-            context.gate().shut();
+            context.safepoint().stopWorkers();
             tailReaders.forEach(reader -> sequencer.afterCommit(reader.get()));
             tailReaders.clear();
             sequencer.propose();
@@ -157,7 +158,7 @@ public final class LockManager {
         return settler.poll(nowNanos);
     }
 
-    /** Proposes what is due. It comes after {@link #poll}, and does not need the gate. */
+    /** Proposes what is due. It comes after {@link #poll}, and needs no safepoint. */
     public void propose(long nowNanos) {
         sequencer.poll(nowNanos);
     }
@@ -183,7 +184,7 @@ public final class LockManager {
         return locks;
     }
 
-    public long remainingMs(Lease lease) {
+    public long remainingMs(LeaseRow lease) {
         return leases.remainingMs(lease.number());
     }
 }

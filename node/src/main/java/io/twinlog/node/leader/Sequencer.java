@@ -6,19 +6,19 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Version;
-import io.twinlog.transactions.admission.Binding;
+import io.twinlog.transactions.admission.SessionBinding;
 import io.twinlog.transactions.commit.Batch;
-import io.twinlog.transactions.commit.Gate;
-import io.twinlog.transactions.commit.Spares;
+import io.twinlog.transactions.commit.ObjectPool;
+import io.twinlog.transactions.commit.Safepoint;
 import io.twinlog.transactions.commit.Tail;
 import io.twinlog.transactions.execute.DirectWorkspace;
+import io.twinlog.transactions.execute.MemoryQuota;
 import io.twinlog.transactions.execute.Operation;
-import io.twinlog.transactions.execute.Room;
 import io.twinlog.transactions.locks.LockOwner;
 import io.twinlog.transactions.locks.LockTable;
-import io.twinlog.transactions.state.Cut;
 import io.twinlog.transactions.state.DiskCommand;
 import io.twinlog.transactions.state.DiskState;
+import io.twinlog.transactions.state.LogWatermark;
 import io.twinlog.transactions.state.MemoryEntry;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.RequestVersions;
@@ -44,7 +44,7 @@ final class Sequencer {
     private static final int CALLERS_FOR_A_BEAT = 8;
 
     /** An entry that was proposed, with the rows that it replaced and the state after it. */
-    private record Proposed(long index, byte[] entry, ByteSink undo, Cut after, HeldAnswers answers) {
+    private record Proposed(long index, byte[] entry, ByteSink undo, LogWatermark after, HeldAnswers answers) {
         long bytes() {
             return entry.length + undo.size() + answers.resultBytes();
         }
@@ -58,13 +58,13 @@ final class Sequencer {
     private final ByteSink entry = new ByteSink(4096);
     private final Tail tail;
     private final DirectWorkspace direct;
-    private final Room room;
+    private final MemoryQuota room;
     private final LockTable locks;
     private final Pacer pacer;
     private final List<Batch> gathered = new ArrayList<>();
 
     /** Sinks for old rows, kept from entries that have committed. */
-    private final Spares<ByteSink> spareUndo = new Spares<>(MOST_SPARE_SINKS, () -> new ByteSink(4096));
+    private final ObjectPool<ByteSink> spareUndo = new ObjectPool<>(MOST_SPARE_SINKS, () -> new ByteSink(4096));
 
     private ByteSink undo = spareUndo.take();
     private final Deque<Proposed> proposed = new ArrayDeque<>();
@@ -73,7 +73,7 @@ final class Sequencer {
     private long proposedBytes;
     private boolean urgent;
 
-    Sequencer(EngineContext context, long registration, LockTable locks, Room room) {
+    Sequencer(EngineContext context, long registration, LockTable locks, MemoryQuota room) {
         this.room = room;
         this.locks = locks;
         this.pacer = new Pacer(BEAT_NANOS, CALLERS_FOR_A_BEAT, context.clock().nowNanos());
@@ -84,9 +84,9 @@ final class Sequencer {
         this.tail = new Tail(
                 context.threads(), memory.position(), context.settings().pendingBytes() / 2);
         this.direct = new DirectWorkspace(
-                memory, memory.tables().store(context.gate().shut()).access(), context.diskReader(), locks);
+                memory, memory.tables().store(context.safepoint().stopWorkers()).access(), context.diskReader(), locks);
         beginEntry();
-        context.gate().whenShut(this::gatherAll);
+        context.safepoint().whenStopped(this::gatherAll);
     }
 
     /** The open entry, for records that change no table. */
@@ -99,16 +99,20 @@ final class Sequencer {
     }
 
     /**
-     * Runs and commits an operation that needs no disk, in one step at the gate. Returns null, or whose lock it has met.
+     * Runs and commits an operation that needs no disk, in one step at a safepoint. Returns null, or whose lock it has met.
      * Throws the {@link Failure} of the operation.
      *
      * @param owner whose locks do not hold it up
      * @param binding null for the store's own work
      */
     @Nullable
-    LockOwner runAtGate(
-            Operation operation, @Nullable LockOwner owner, @Nullable Binding binding, long sequence, ByteSink result) {
-        Gate.Shut shut = context.gate().shut();
+    LockOwner runAtSafepoint(
+            Operation operation,
+            @Nullable LockOwner owner,
+            @Nullable SessionBinding binding,
+            long sequence,
+            ByteSink result) {
+        Safepoint.Stopped stopped = context.safepoint().stopWorkers();
         try {
             Failure failure = direct.runAs(owner, operation, result);
             if (failure != null) {
@@ -123,7 +127,7 @@ final class Sequencer {
             throw failure;
         }
         if (direct.commit(binding == null ? 0 : binding.clientId(), sequence, result)) {
-            takePosition(shut);
+            takePosition(stopped);
             context.counters().countMemoryCommits(1);
         }
         return null;
@@ -151,7 +155,7 @@ final class Sequencer {
                 proposedBytes + openBytes + undo.size() + open.resultBytes(), flow.roomBytes() - openBytes);
     }
 
-    /** Every worker has left the gate, and so has handed over all that it ran. */
+    /** Every worker has stopped, and so has handed over all that it ran. */
     private void gatherAll() {
         gather(Integer.MAX_VALUE);
         if (memory.position() != tail.position()) {
@@ -175,7 +179,7 @@ final class Sequencer {
     }
 
     /** Gives the next position to a record that has just been put in the open entry. */
-    long takePosition(Gate.Shut shut) {
+    long takePosition(Safepoint.Stopped stopped) {
         tail.moveTo(memory.takePosition());
         return memory.position();
     }
@@ -200,22 +204,22 @@ final class Sequencer {
 
     /** Makes writes of the store's own, to rows that nobody locks. */
     void commit(byte[] writes) {
-        Gate.Shut shut = context.gate().shut();
+        Safepoint.Stopped stopped = context.safepoint().stopWorkers();
         int writesStart = MemoryEntry.beginCommit(entry);
         MemoryEntry.endCommit(entry.writeRaw(writes), writesStart, 0, 0, new ByteSink(0));
-        memory.write(shut, new Writes(new ByteSource(writes)), undo);
-        takePosition(shut);
+        memory.write(stopped, new Writes(new ByteSource(writes)), undo);
+        takePosition(stopped);
     }
 
     /** Makes both parts of a disk commit visible together, and returns its position. */
     long publish(long diskIndex, DiskCommand.Commit committed) {
-        Gate.Shut shut = context.gate().shut();
+        Safepoint.Stopped stopped = context.safepoint().stopWorkers();
         Version version = new Version(memory.epoch(), memory.position() + 1);
         DiskCommand.Commit commit = requestVersions.stamp(committed, memory.schema(), version);
         MemoryEntry.publish(entry, diskIndex, context.disk().settledThrough(), commit);
-        memory.publish(shut, diskIndex, commit.schemaChange(), new Writes(new ByteSource(commit.writes())));
-        memory.write(shut, new Writes(new ByteSource(commit.writes())), undo);
-        return takePosition(shut);
+        memory.publish(stopped, diskIndex, commit.schemaChange(), new Writes(new ByteSource(commit.writes())));
+        memory.write(stopped, new Writes(new ByteSource(commit.writes())), undo);
+        return takePosition(stopped);
     }
 
     private int batchBytes() {
@@ -318,19 +322,19 @@ final class Sequencer {
 
     /** Takes all that is not committed out of the tables. Entries that commit after all are applied like any others. */
     void rollBack() {
-        Gate.Shut shut = context.gate().shut();
-        context.gate().whenShut(() -> {});
-        memory.undo(shut, entry.toByteArray(), undo.toByteArray());
+        Safepoint.Stopped stopped = context.safepoint().stopWorkers();
+        context.safepoint().whenStopped(() -> {});
+        memory.undo(stopped, entry.toByteArray(), undo.toByteArray());
         proposed.reversed()
-                .forEach(uncommitted -> memory.undo(shut, uncommitted.entry, uncommitted.undo.toByteArray()));
+                .forEach(uncommitted -> memory.undo(stopped, uncommitted.entry, uncommitted.undo.toByteArray()));
         proposed.forEach(uncommitted -> uncommitted.answers.abandon());
         open.abandon();
         proposed.clear();
         boolean unpublishes =
                 memory.tail().publishedDiskIndex() != memory.committed().publishedDiskIndex();
-        memory.rollBack(shut);
+        memory.rollBack(stopped);
         if (unpublishes) {
-            republishUnsettled(shut);
+            republishUnsettled(stopped);
         }
     }
 
@@ -338,7 +342,7 @@ final class Sequencer {
      * A rollback forgets the recent disk writes. The table store lacks those that are not settled, and no settling comes
      * while this node is cut off, so they are taken from the outbox again.
      */
-    private void republishUnsettled(Gate.Shut shut) {
+    private void republishUnsettled(Safepoint.Stopped stopped) {
         long published = memory.committed().publishedDiskIndex();
         DiskState disk = context.disk();
         Map<Long, DiskCommand.Commit> unsettled = disk.outbox().headMap(published, true);
@@ -346,12 +350,12 @@ final class Sequencer {
         if (!unsettled.containsKey(published) || !positions.keySet().containsAll(unsettled.keySet())) {
             return;
         }
-        context.diskRows().restartAt(shut, disk.settledThrough());
+        context.diskRows().restartAt(stopped, disk.settledThrough());
         unsettled.forEach((diskIndex, commit) -> {
             Version version = new Version(memory.epoch(), Objects.requireNonNull(positions.get(diskIndex)));
             byte[] writes =
                     requestVersions.stamp(commit, memory.schema(), version).writes();
-            context.diskRows().publish(shut, diskIndex, new Writes(new ByteSource(writes)));
+            context.diskRows().publish(stopped, diskIndex, new Writes(new ByteSource(writes)));
         });
     }
 }

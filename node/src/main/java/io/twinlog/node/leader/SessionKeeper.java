@@ -5,9 +5,9 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
-import io.twinlog.transactions.admission.Binding;
-import io.twinlog.transactions.commit.Gate;
-import io.twinlog.transactions.execute.Room;
+import io.twinlog.transactions.admission.SessionBinding;
+import io.twinlog.transactions.commit.Safepoint;
+import io.twinlog.transactions.execute.MemoryQuota;
 import io.twinlog.transactions.state.ClientRecord;
 import io.twinlog.transactions.state.MemoryEntry;
 import io.twinlog.transactions.state.Outcomes;
@@ -29,18 +29,19 @@ public final class SessionKeeper {
     private final long registration;
     private final Sequencer sequencer;
 
-    private final Map<Long, Client> clients = new LinkedHashMap<>();
+    private final Map<Long, ClientState> clients = new LinkedHashMap<>();
     private final DiskCommits diskCommits;
-    private final Room room;
+    private final MemoryQuota room;
 
     /** The latest confirmation of each client that came while the log was full. */
     private final Map<Long, Request.Confirm> unlogged = new LinkedHashMap<>();
 
-    private final Silences silences;
+    private final IdleTimes silences;
     private final long startNanos;
     private long nextSweepNanos;
 
-    SessionKeeper(EngineContext context, long registration, Sequencer sequencer, DiskCommits diskCommits, Room room) {
+    SessionKeeper(
+            EngineContext context, long registration, Sequencer sequencer, DiskCommits diskCommits, MemoryQuota room) {
 
         this.diskCommits = diskCommits;
         this.room = room;
@@ -48,8 +49,9 @@ public final class SessionKeeper {
         this.registration = registration;
         this.sequencer = sequencer;
 
-        context.memory().outcomes().clientIds().forEach(id -> clients.put(id, new Client(id)));
-        this.silences = new Silences(new Notes(context, sequencer, Notes.Topic.SESSION_SILENCE), clients.keySet());
+        context.memory().outcomes().clientIds().forEach(id -> clients.put(id, new ClientState(id)));
+        this.silences = new IdleTimes(
+                new ProgressNotes(context, sequencer, ProgressNotes.Topic.SESSION_SILENCE), clients.keySet());
         this.startNanos = context.clock().nowNanos();
     }
 
@@ -57,7 +59,7 @@ public final class SessionKeeper {
      * The answer waits for the memory log, so by then every earlier call of this client has either left its record or
      * can never run.
      */
-    public void attach(Link link, Request.Attach attach) {
+    public void attach(ClientLink link, Request.Attach attach) {
         Outcomes outcomes = context.memory().outcomes();
         String principal = link.connection().principal();
         ClientRecord known = outcomes.session(attach.clientId());
@@ -69,12 +71,12 @@ public final class SessionKeeper {
             link.accept(new Reply.Detached(context.memory().epoch(), "", "the limit is " + MAX_SESSIONS + " sessions"));
             return;
         }
-        Client client = clients.computeIfAbsent(attach.clientId(), Client::new);
+        ClientState client = clients.computeIfAbsent(attach.clientId(), ClientState::new);
         if (attach.attempt() <= client.attempt) {
             link.accept(movedOn());
             return;
         }
-        Gate.Shut shut = context.gate().shut();
+        Safepoint.Stopped stopped = context.safepoint().stopWorkers();
         unbind(link);
         if (client.link != null) {
             client.link.accept(movedOn());
@@ -86,7 +88,7 @@ public final class SessionKeeper {
         link.client = client;
         silences.heard(client.id);
         MemoryEntry.openSession(sequencer.entry(), client.id, principal);
-        sequencer.takePosition(shut);
+        sequencer.takePosition(stopped);
         sequencer.afterCommit(() -> answer(client, attach.attempt()));
     }
 
@@ -95,8 +97,8 @@ public final class SessionKeeper {
                 context.memory().epoch(), context.logs().leaderAddress(), "the client has attached again");
     }
 
-    private void answer(Client client, long attempt) {
-        Link link = client.link;
+    private void answer(ClientState client, long attempt) {
+        ClientLink link = client.link;
         ClientRecord session = context.memory().outcomes().session(client.id);
         if (link == null || session == null || client.attempt != attempt) {
             return;
@@ -107,21 +109,21 @@ public final class SessionKeeper {
         }
         link.pendingAttach = null;
         long highest = Math.max(session.highestSequence(), diskCommits.highestSequence(client.id));
-        client.binding = new Binding(client.id, session, highest);
+        client.binding = new SessionBinding(client.id, session, highest);
         client.diskPositionSent = context.disk().applied();
         Version opened = new Version(context.memory().epoch(), session.openedAt());
         link.connection()
                 .bind(client.binding, new Reply.Attached(attempt, registration, opened, client.diskPositionSent));
     }
 
-    public void unbind(Link link) {
-        Client client = link.client;
+    public void unbind(ClientLink link) {
+        ClientState client = link.client;
         if (client != null) {
             separate(client, link);
         }
     }
 
-    private static void separate(Client client, Link link) {
+    private static void separate(ClientState client, ClientLink link) {
         if (client.binding != null) {
             client.heard |= client.binding.takeHeard();
             client.binding.end();
@@ -132,11 +134,11 @@ public final class SessionKeeper {
     }
 
     /** The client will never ask about a call again. */
-    void close(Client client) {
-        Link link = client.link;
+    void close(ClientState client) {
+        ClientLink link = client.link;
         if (link != null) {
-            // Shut the gate, so that any running call of this client reaches the logs before its record is dropped.
-            context.gate().shut();
+            // Stop the workers, so that any running call of this client reaches the logs before its record is dropped.
+            context.safepoint().stopWorkers();
             unbind(link);
             link.connection().close();
         }
@@ -149,7 +151,7 @@ public final class SessionKeeper {
 
     /** Drops every binding at the end of the registration, when nothing else is worth tidying. */
     void dropAll() {
-        for (Client client : clients.values()) {
+        for (ClientState client : clients.values()) {
             if (client.link != null) {
                 separate(client, client.link);
             }
@@ -157,8 +159,8 @@ public final class SessionKeeper {
     }
 
     /** Every node keeps the exceptions, so a confirmation with too many is taken only as far as they fit. */
-    public void confirm(Link link, Request.Confirm confirm) {
-        Client client = link.client;
+    public void confirm(ClientLink link, Request.Confirm confirm) {
+        ClientState client = link.client;
         if (client == null || client.binding == null) {
             return;
         }
@@ -199,8 +201,8 @@ public final class SessionKeeper {
     }
 
     /** Returns true if the session is over. */
-    private boolean isSilent(Client client, long nowNanos) {
-        Link link = client.link;
+    private boolean isSilent(ClientState client, long nowNanos) {
+        ClientLink link = client.link;
         if ((client.binding != null && client.binding.takeHeard()) || client.heard) {
             client.heard = false;
             client.lastHeardNanos = nowNanos;

@@ -26,8 +26,8 @@ final class Settler {
 
     private final EngineContext context;
     private final long registration;
-    private final Orphans orphans;
-    private final OutcomeRoom room;
+    private final OrphanedOutcomes orphans;
+    private final OutcomeQuota room;
 
     /** The outcomes that the last proposal drops, with the sizes of their results. */
     private Map<CallId, Integer> leaving = new HashMap<>();
@@ -41,7 +41,7 @@ final class Settler {
     private long lastIndex;
     private long lastNanos;
 
-    Settler(EngineContext context, long registration, Orphans orphans, OutcomeRoom room) {
+    Settler(EngineContext context, long registration, OrphanedOutcomes orphans, OutcomeQuota room) {
         this.orphans = orphans;
         this.room = room;
         this.context = context;

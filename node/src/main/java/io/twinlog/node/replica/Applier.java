@@ -2,14 +2,14 @@ package io.twinlog.node.replica;
 
 import io.twinlog.cluster.MemoryMachine.CopyPart;
 import io.twinlog.node.leader.EngineContext;
-import io.twinlog.node.watches.Watches;
+import io.twinlog.node.watches.WatchService;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import io.twinlog.storage.memory.MemoryStore;
-import io.twinlog.transactions.commit.Gate;
-import io.twinlog.transactions.state.Backlog;
+import io.twinlog.transactions.commit.Safepoint;
+import io.twinlog.transactions.state.ApplyBacklog;
 import io.twinlog.transactions.state.MemoryCopy;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.MemoryTables;
@@ -20,33 +20,33 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Builds the memory state from committed entries and copies, and tells watches and clients what has changed. */
-final class Applier implements Backlog.Listener, AutoCloseable {
+final class Applier implements ApplyBacklog.Listener, AutoCloseable {
 
     private final Consumer<Schema> onSchema;
-    private final Watches watches;
-    private final Shrinkage shrinkage;
+    private final WatchService watches;
+    private final BulkDeleteDetector bulkDeletes;
     private final Consumer<byte[]> onMark;
     /** The tables of earlier epochs, which are given back a little in each pass. */
     private final Deque<MemoryTables> retired = new ArrayDeque<>();
 
     private EngineContext context;
-    private Backlog backlog;
+    private ApplyBacklog backlog;
     private long appliedIndex;
     private boolean copying;
 
-    Applier(EngineContext context, Consumer<Schema> onSchema, Consumer<byte[]> onMark, Watches watches) {
+    Applier(EngineContext context, Consumer<Schema> onSchema, Consumer<byte[]> onMark, WatchService watches) {
         this.context = context;
         this.onSchema = onSchema;
         this.onMark = onMark;
         this.watches = watches;
-        this.shrinkage = new Shrinkage(context.clock().nowNanos());
+        this.bulkDeletes = new BulkDeleteDetector(context.clock().nowNanos());
         this.backlog = newBacklog();
     }
 
-    private Backlog newBacklog() {
-        return new Backlog(
+    private ApplyBacklog newBacklog() {
+        return new ApplyBacklog(
                 memory(),
-                context.gate(),
+                context.safepoint(),
                 context.threads(),
                 context.clock(),
                 context.settings().batchBytes(),
@@ -54,7 +54,7 @@ final class Applier implements Backlog.Listener, AutoCloseable {
     }
 
     /** There is a new backlog after each {@link #clear}. */
-    Backlog backlog() {
+    ApplyBacklog backlog() {
         return backlog;
     }
 
@@ -137,7 +137,7 @@ final class Applier implements Backlog.Listener, AutoCloseable {
 
     void clear(HistoryId history, long hashSeed) {
         retired.add(memory().tables());
-        MemoryState empty = new MemoryState(context.gate(), history, hashSeed, context.diskRows());
+        MemoryState empty = new MemoryState(context.safepoint(), history, hashSeed, context.diskRows());
         memory().credentialChanges().passListenerTo(empty.credentialChanges());
         context = context.with(empty);
         backlog = newBacklog();
@@ -161,14 +161,14 @@ final class Applier implements Backlog.Listener, AutoCloseable {
             leading.manager().atTail(reader);
         } else {
             backlog.finishAll();
-            context.gate().shut();
+            context.safepoint().stopWorkers();
             reader.get().run();
         }
     }
 
     void installCopy(CopyPart part) {
         copying = true;
-        MemoryCopy.install(context.gate(), memory(), backlog, part.content());
+        MemoryCopy.install(context.safepoint(), memory(), backlog, part.content());
         appliedIndex = part.index();
         if (part.next() == null) {
             backlog.finishAll();
@@ -180,7 +180,7 @@ final class Applier implements Backlog.Listener, AutoCloseable {
 
     /** Does a little of the tables' upkeep. Returns whether there is more that can be done at once. */
     boolean maintain() {
-        if (context.gate().isLent()) {
+        if (context.safepoint().isLent()) {
             return false;
         }
         if (!retired.isEmpty() && !storeOf(retired.getFirst()).releaseSome()) {
@@ -191,25 +191,25 @@ final class Applier implements Backlog.Listener, AutoCloseable {
     }
 
     private boolean maintain(MemoryTables tables) {
-        if (shrinkage.isFast(tables.store(), context.clock().nowNanos())) {
+        if (bulkDeletes.isFast(tables.store(), context.clock().nowNanos())) {
             return false;
         }
         MemoryStore store = storeOf(tables);
         long usedBefore = store.usedBytes();
         boolean more = store.maintain();
-        shrinkage.disregard(usedBefore - store.usedBytes());
+        bulkDeletes.disregard(usedBefore - store.usedBytes());
         return more;
     }
 
     private MemoryStore storeOf(MemoryTables tables) {
-        return tables.store(context.gate().shut());
+        return tables.store(context.safepoint().stopWorkers());
     }
 
     /** The workers' threads must have ended. */
     @Override
     public void close() {
-        Gate.Shut shut = context.gate().shutForGood();
-        retired.forEach(tables -> tables.store(shut).close());
-        memory().tables().store(shut).close();
+        Safepoint.Stopped stopped = context.safepoint().stopForGood();
+        retired.forEach(tables -> tables.store(stopped).close());
+        memory().tables().store(stopped).close();
     }
 }

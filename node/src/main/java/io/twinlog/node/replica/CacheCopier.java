@@ -6,8 +6,8 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.transactions.diskrows.CachedKeys;
 import io.twinlog.transactions.diskrows.DiskRows;
+import io.twinlog.transactions.diskrows.FetchRequest;
 import io.twinlog.transactions.diskrows.Fetcher;
-import io.twinlog.transactions.diskrows.Wanted;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -66,7 +66,7 @@ final class CacheCopier {
     }
 
     private void load(long question, CachedKeys page) {
-        List<Wanted> lacking = rows.uncached(page);
+        List<FetchRequest> lacking = rows.uncached(page);
         if (lacking.isEmpty()) {
             goOn(question, page);
         } else {

@@ -8,9 +8,9 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Limits;
 import io.twinlog.transactions.diskrows.DiskReader;
 import io.twinlog.transactions.diskrows.DiskRows;
-import io.twinlog.transactions.diskrows.Found;
+import io.twinlog.transactions.diskrows.FetchRequest;
+import io.twinlog.transactions.diskrows.FetchResult;
 import io.twinlog.transactions.diskrows.StoreReader;
-import io.twinlog.transactions.diskrows.Wanted;
 import io.twinlog.transactions.state.DiskState;
 import io.twinlog.transactions.state.Quarantine;
 import java.util.ArrayList;
@@ -52,17 +52,18 @@ final class DiskSource implements DiskReader {
     }
 
     @Override
-    public void fetch(List<Wanted> wanted, Asker asker, Consumer<List<Found>> done) {
+    public void fetch(List<FetchRequest> wanted, Asker asker, Consumer<List<FetchResult>> done) {
         String source = logs.replicaSource();
         if (source == null) {
             store.fetch(wanted, asker, done);
         } else {
-            byte[] question = new ByteSink().writeList(wanted, Wanted::write).toByteArray();
+            byte[] question =
+                    new ByteSink().writeList(wanted, FetchRequest::write).toByteArray();
             calls.ask(
                     source,
                     PeerCalls.Question.DISK_ROWS,
                     question,
-                    answer -> done.accept(answer.readList(Found::read)));
+                    answer -> done.accept(answer.readList(FetchResult::read)));
         }
     }
 
@@ -74,22 +75,22 @@ final class DiskSource implements DiskReader {
     void answerPeer(ByteSource question, Consumer<byte[]> reply) {
         // A peer does not say when it gives up, but none waits longer than this.
         long deadline = clock.nowNanos() + TimeUnit.MILLISECONDS.toNanos(Limits.READ_PATIENCE_MS);
-        List<Wanted> wanted = question.readList(Wanted::read);
+        List<FetchRequest> wanted = question.readList(FetchRequest::read);
         long maxBytes = question.hasRemaining() ? question.readVarLong() : Long.MAX_VALUE;
         fetch(wanted, () -> clock.nowNanos() > deadline, found -> reply.accept(encode(found, maxBytes)));
     }
 
-    private byte[] encode(List<Found> found, long maxBytes) {
-        List<Found> sent = new ArrayList<>();
+    private byte[] encode(List<FetchResult> found, long maxBytes) {
+        List<FetchResult> sent = new ArrayList<>();
         long room = maxBytes;
-        for (Found one : found) {
+        for (FetchResult one : found) {
             if (one.bytes() <= room
                     && !quarantine.get().withholdsDiskRow(one.wanted().from())) {
                 room -= one.bytes();
                 sent.add(one);
             }
         }
-        return new ByteSink().writeList(sent, Found::write).toByteArray();
+        return new ByteSink().writeList(sent, FetchResult::write).toByteArray();
     }
 
     /** Starts the reads that wait for the table store. */

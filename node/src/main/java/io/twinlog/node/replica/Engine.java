@@ -2,18 +2,18 @@ package io.twinlog.node.replica;
 
 import io.twinlog.cluster.Logs;
 import io.twinlog.cluster.MemoryMachine;
+import io.twinlog.node.leader.ClientLink;
 import io.twinlog.node.leader.EngineContext;
 import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.node.leader.HolderKeeper;
-import io.twinlog.node.leader.Link;
 import io.twinlog.node.leader.LockManager;
 import io.twinlog.node.leader.SeatClocks;
-import io.twinlog.node.sessions.Desk;
 import io.twinlog.node.sessions.HandedCall;
-import io.twinlog.node.sessions.View;
+import io.twinlog.node.sessions.LoopRequests;
+import io.twinlog.node.sessions.TableView;
 import io.twinlog.node.sessions.Worker;
-import io.twinlog.node.sessions.Workplace;
-import io.twinlog.node.watches.Watches;
+import io.twinlog.node.sessions.WorkerGroup;
+import io.twinlog.node.watches.WatchService;
 import io.twinlog.ports.Clock;
 import io.twinlog.ports.Ports;
 import io.twinlog.ports.Threads;
@@ -24,15 +24,15 @@ import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
-import io.twinlog.transactions.admission.Budget;
 import io.twinlog.transactions.admission.ClientConnection;
+import io.twinlog.transactions.admission.HeapBudget;
 import io.twinlog.transactions.commit.Counters;
-import io.twinlog.transactions.commit.Gate;
+import io.twinlog.transactions.commit.Safepoint;
 import io.twinlog.transactions.diskrows.DiskReader;
 import io.twinlog.transactions.diskrows.DiskRows;
+import io.twinlog.transactions.diskrows.FetchRequest;
+import io.twinlog.transactions.diskrows.FetchResult;
 import io.twinlog.transactions.diskrows.Fetcher;
-import io.twinlog.transactions.diskrows.Found;
-import io.twinlog.transactions.diskrows.Wanted;
 import io.twinlog.transactions.state.DiskState;
 import io.twinlog.transactions.state.MemoryState;
 import java.util.ArrayList;
@@ -45,12 +45,12 @@ import java.util.function.Supplier;
  * The loop's side of the tables. It routes committed entries, and whatever the workers hand over, to the parts of the
  * engine, gives each its turn, and tells the workers what they may do.
  */
-public final class Engine implements MemoryMachine, Desk, AutoCloseable {
+public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable {
     private final Logs logs;
     private final Clock clock;
-    private final Gate gate;
-    private final Budget budget;
-    private final Workplace workplace;
+    private final Safepoint safepoint;
+    private final HeapBudget budget;
+    private final WorkerGroup workerGroup;
     private final List<Worker> workers = new ArrayList<>();
     private final DiskState disk;
     private final DiskRows diskRows;
@@ -59,13 +59,13 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
     private final CacheCopier cacheCopier;
     private final PeerCalls calls;
     private final ReadBarrier barrier;
-    private final Watches watches;
+    private final WatchService watches;
     private final WatchStarts watchStarts;
     private final Applier applier;
     private final Roles roles;
-    private final Probation probation;
+    private final CallQuarantine callQuarantine;
     private final MemoryShares shares;
-    private final Links links = new Links();
+    private final ClientLinks links = new ClientLinks();
     private Schema plannedSchema = Schema.EMPTY;
 
     /** @param onMark is given each mark of another node, while the tables stand exactly there */
@@ -74,13 +74,13 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         this.logs = logs;
         this.clock = ports.clock();
         this.disk = disk;
-        gate = new Gate(threads, clock);
-        gate.shut();
-        budget = new Budget(clock, settings.pendingBytes());
-        diskRows = new DiskRows(gate, ports.random().nextLong(), settings.cacheBytes(), settings.recentBytes());
+        safepoint = new Safepoint(threads, clock);
+        safepoint.stopWorkers();
+        budget = new HeapBudget(clock, settings.pendingBytes());
+        diskRows = new DiskRows(safepoint, ports.random().nextLong(), settings.cacheBytes(), settings.recentBytes());
         calls = new PeerCalls(logs, clock, ports.random().nextLong(), this::answerPeer);
         barrier = new ReadBarrier(logs, calls);
-        watches = new Watches(logs, clock, settings.historyBytes(), this::whenCurrent, this::memory);
+        watches = new WatchService(logs, clock, settings.historyBytes(), this::whenCurrent, this::memory);
         diskSource = new DiskSource(
                 logs,
                 clock,
@@ -92,14 +92,14 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         fetcher = new Fetcher(clock, diskSource, diskRows);
         cacheCopier = new CacheCopier(logs, clock, calls, diskRows, fetcher);
         Counters counters = new Counters();
-        workplace = new Workplace(clock, ports.heap(), threads, gate, budget, diskRows, counters);
-        probation = new Probation(workplace, logs);
-        MemoryState memory = new MemoryState(gate, HistoryId.UNKNOWN, 0, diskRows);
+        workerGroup = new WorkerGroup(clock, ports.heap(), threads, safepoint, budget, diskRows, counters);
+        callQuarantine = new CallQuarantine(workerGroup, logs);
+        MemoryState memory = new MemoryState(safepoint, HistoryId.UNKNOWN, 0, diskRows);
         EngineContext context = new EngineContext(
                 settings,
                 clock,
                 threads,
-                gate,
+                safepoint,
                 logs,
                 memory,
                 disk,
@@ -115,24 +115,24 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
     }
 
     /** Makes the next worker. Whatever the desk does not keep for itself, it passes on to this engine. */
-    public Worker addWorker(Desk desk) {
-        workers.add(new Worker(workers.size(), workplace, desk));
+    public Worker addWorker(LoopRequests loopRequests) {
+        workers.add(new Worker(workers.size(), workerGroup, loopRequests));
         return workers.getLast();
     }
 
     /** Runs once a connection's hello has been accepted. */
     public void onWelcomed(ClientConnection connection, int protocolVersion) {
-        links.add(new Link(connection, protocolVersion));
+        links.add(new ClientLink(connection, protocolVersion));
     }
 
     /** Every session that has been welcomed. */
-    public Collection<Link> links() {
+    public Collection<ClientLink> links() {
         return links.all();
     }
 
     @Override
     public void onRequest(ClientConnection connection, Request request) {
-        Link link = links.of(connection);
+        ClientLink link = links.of(connection);
         switch (request) {
             case Request.Attach attach -> roles.attach(link, attach);
             case Request.Confirm confirm ->
@@ -145,7 +145,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
 
     @Override
     public boolean onCall(ClientConnection connection, HandedCall call) {
-        Link link = links.of(connection);
+        ClientLink link = links.of(connection);
         if (call.request().command() instanceof Command.Watch watch) {
             watchStarts.add(link, call, watch, isWhole());
             return true;
@@ -159,7 +159,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
 
     @Override
     public void onClosed(ClientConnection connection) {
-        Link link = links.remove(connection);
+        ClientLink link = links.remove(connection);
         if (link != null) {
             watchStarts.forget(link);
             watches.cancelAll(connection);
@@ -168,7 +168,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
     }
 
     @Override
-    public void fetch(List<Wanted> wanted, DiskReader.Asker asker, Consumer<List<Found>> done) {
+    public void fetch(List<FetchRequest> wanted, DiskReader.Asker asker, Consumer<List<FetchResult>> done) {
         fetcher.fetch(wanted, asker, done);
     }
 
@@ -210,7 +210,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         long wait = Math.min(fetcher.poll(now), watchStarts.poll(now));
 
         if (roles.current() instanceof Role.Leading(Registrar _, LockManager manager)) {
-            probation.poll(now);
+            callQuarantine.poll(now);
             manager.limitTables(shares.tableLimitBytes());
             wait = Math.min(wait, manager.poll(now));
             wait = Math.min(wait, tendDiskRows(now));
@@ -236,7 +236,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         return cacheCopier.poll(clock.nowNanos());
     }
 
-    /** Runs before the gate opens, so that shutting it once serves both the transactions and the cache. */
+    /** Runs before the workers resume, so that one safepoint serves both the transactions and the cache. */
     private long tendDiskRows(long nowNanos) {
         long written = logs.replicaSource() != null ? memory().committed().publishedDiskIndex() : disk.writtenThrough();
         return diskRows.poll(nowNanos, written);
@@ -263,21 +263,21 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         return watches.count() > 0 || barrier.awaitsLog();
     }
 
-    /** Opens the gate. Whatever decides what the workers may do has changed only while the gate was shut. */
+    /** Resumes the workers. Whatever decides what the workers may do has changed only at a safepoint. */
     @SuppressWarnings("ReferenceEquality") // A schema is never changed in place, and comparing two is slow.
     public void letWorkersIn() {
-        workplace.note(logs.following(), epoch(), disk.applied());
-        if (!gate.isShut()) {
+        workerGroup.note(logs.following(), epoch(), disk.applied());
+        if (!safepoint.isStopped()) {
             return;
         }
         applier.backlog().finishWritten();
-        View view = roles.last() instanceof Role.Leading leading
+        TableView view = roles.last() instanceof Role.Leading leading
                 ? leading.manager().view()
-                : applier.isWhole() ? new View.Following(memory()) : new View.Unfit();
-        if (!view.equals(workplace.view())) {
-            workplace.setView(gate.shut(), view);
-            if (view instanceof View.Leading) {
-                probation.begin(disk.registeredAt(), clock.nowNanos());
+                : applier.isWhole() ? new TableView.Following(memory()) : new TableView.Unfit();
+        if (!view.equals(workerGroup.view())) {
+            workerGroup.setView(safepoint.stopWorkers(), view);
+            if (view instanceof TableView.Leading) {
+                callQuarantine.begin(disk.registeredAt(), clock.nowNanos());
             }
             barrier.clear();
             watchStarts.refuseAll();
@@ -285,14 +285,14 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         }
         if (plannedSchema != memory().schema()) {
             plannedSchema = memory().schema();
-            workplace.programs.dropPlans();
+            workerGroup.programs.dropPlans();
         }
-        gate.open();
+        safepoint.resumeWorkers();
     }
 
     private void announce(Schema committed) {
-        if (workplace.lacks(committed)) {
-            workplace.setSchema(committed);
+        if (workerGroup.lacks(committed)) {
+            workerGroup.setSchema(committed);
             workers.forEach(Worker::onSchemaChanged);
         }
     }
@@ -313,8 +313,8 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         calls.forgetAll();
         applier.clear(history, hashSeed);
         if (newEpoch) {
-            workplace.note(false, history.epoch(), disk.applied());
-            links.sendAll(workplace.pong());
+            workerGroup.note(false, history.epoch(), disk.applied());
+            links.sendAll(workerGroup.pong());
         }
     }
 
@@ -387,7 +387,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
     }
 
     public void forgetCachedDiskRows() {
-        diskRows.forgetCached(gate.shut());
+        diskRows.forgetCached(safepoint.stopWorkers());
     }
 
     /** Whether the tables are fit to be read. */
@@ -404,24 +404,24 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         return inspect().status(links.count(), watches, waiting, budget, shares.tableLimitBytes());
     }
 
-    public Inspector inspect() {
-        return new Inspector(applier.context(), roles.last());
+    public EngineInspector inspect() {
+        return new EngineInspector(applier.context(), roles.last());
     }
 
-    /** Its tables may be used only while the gate is shut. */
+    /** Its tables may be used only at a safepoint. */
     public MemoryState memory() {
         return applier.memory();
     }
 
-    /** Shuts the gate until the end of this pass. */
-    public Gate.Shut shutGate() {
-        return gate.shut();
+    /** Stops the workers until the end of this pass. */
+    public Safepoint.Stopped stopWorkers() {
+        return safepoint.stopWorkers();
     }
 
-    /** The tables, with the gate shut until the end of this pass. */
+    /** The tables, with the workers stopped until the end of this pass. */
     public MemoryState stillMemory() {
         applier.backlog().finishAll();
-        gate.shut();
+        safepoint.stopWorkers();
         return memory();
     }
 

@@ -1,7 +1,7 @@
 package io.twinlog.node.replica;
 
 import io.twinlog.protocol.Version;
-import io.twinlog.transactions.admission.Budget;
+import io.twinlog.transactions.admission.HeapBudget;
 import io.twinlog.transactions.commit.Counters;
 import java.util.Map;
 
@@ -12,7 +12,7 @@ import java.util.Map;
  * @param applied the last committed transaction here; its position also counts the epoch's writes so far
  * @param memoryRows by the name of each memory table
  * @param waiting calls that wait for a lock, the disk, the lock manager's word or their client
- * @param callers what callers hold of each part of the node's {@link Budget}
+ * @param callers what callers hold of each part of the node's {@link HeapBudget}
  */
 public record EngineStatus(
         boolean isLockManager,
@@ -32,11 +32,11 @@ public record EngineStatus(
         long leases,
         int watches,
         long historyBytes,
-        Map<String, Budget.Use> callers,
+        Map<String, HeapBudget.Use> callers,
         Counters.Totals totals) {
 
     public long callerBytes() {
-        return callers.values().stream().mapToLong(Budget.Use::usedBytes).sum();
+        return callers.values().stream().mapToLong(HeapBudget.Use::usedBytes).sum();
     }
 
     /**

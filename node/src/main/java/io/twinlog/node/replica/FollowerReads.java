@@ -3,9 +3,9 @@ package io.twinlog.node.replica;
 import io.twinlog.cluster.Logs;
 import io.twinlog.ports.Clock;
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.transactions.diskrows.Found;
+import io.twinlog.transactions.diskrows.FetchRequest;
+import io.twinlog.transactions.diskrows.FetchResult;
 import io.twinlog.transactions.diskrows.StoreReader;
-import io.twinlog.transactions.diskrows.Wanted;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -53,7 +53,7 @@ final class FollowerReads implements StoreReader.Relief {
         }
 
         @Override
-        public void get(List<Wanted> rows, Consumer<Map<Wanted, Found>> done) {
+        public void get(List<FetchRequest> rows, Consumer<Map<FetchRequest, FetchResult>> done) {
             ask(this, rows, done);
         }
 
@@ -68,11 +68,11 @@ final class FollowerReads implements StoreReader.Relief {
     private final Logs logs;
     private final Clock clock;
     private final PeerCalls calls;
-    private final Predicate<Found> usable;
+    private final Predicate<FetchResult> usable;
     private final Map<String, Follower> followers = new LinkedHashMap<>();
     private final SequencedSet<Errand> unanswered = new LinkedHashSet<>();
 
-    FollowerReads(Logs logs, Clock clock, PeerCalls calls, Predicate<Found> usable) {
+    FollowerReads(Logs logs, Clock clock, PeerCalls calls, Predicate<FetchResult> usable) {
         this.logs = logs;
         this.clock = clock;
         this.calls = calls;
@@ -100,7 +100,7 @@ final class FollowerReads implements StoreReader.Relief {
         return idlest;
     }
 
-    private void ask(Follower follower, List<Wanted> rows, Consumer<Map<Wanted, Found>> done) {
+    private void ask(Follower follower, List<FetchRequest> rows, Consumer<Map<FetchRequest, FetchResult>> done) {
         Errand errand = new Errand(follower, rows, done);
         unanswered.add(errand);
         follower.rowsInFlight += rows.size();
@@ -108,10 +108,10 @@ final class FollowerReads implements StoreReader.Relief {
                 follower.address,
                 PeerCalls.Question.DISK_ROWS,
                 new ByteSink()
-                        .writeList(rows, Wanted::write)
+                        .writeList(rows, FetchRequest::write)
                         .writeVarLong(ANSWER_BYTES)
                         .toByteArray(),
-                answer -> errand.end(answer.readList(Found::read)));
+                answer -> errand.end(answer.readList(FetchResult::read)));
     }
 
     void giveUpOnLateAnswers() {
@@ -125,24 +125,24 @@ final class FollowerReads implements StoreReader.Relief {
         private final Follower follower;
         private final int rows;
         /** Null once it has ended. */
-        private @Nullable Consumer<Map<Wanted, Found>> done;
+        private @Nullable Consumer<Map<FetchRequest, FetchResult>> done;
 
-        Errand(Follower follower, List<Wanted> rows, Consumer<Map<Wanted, Found>> done) {
+        Errand(Follower follower, List<FetchRequest> rows, Consumer<Map<FetchRequest, FetchResult>> done) {
             this.follower = follower;
             this.rows = rows.size();
             this.done = done;
         }
 
-        void end(List<Found> answer) {
-            Consumer<Map<Wanted, Found>> asker = done;
+        void end(List<FetchResult> answer) {
+            Consumer<Map<FetchRequest, FetchResult>> asker = done;
             if (asker == null) {
                 return;
             }
             done = null;
             unanswered.remove(this);
-            List<Found> good = answer.stream().filter(usable).toList();
+            List<FetchResult> good = answer.stream().filter(usable).toList();
             follower.noteEnded(rows, good.size() == rows, clock.nowNanos() - askedNanos);
-            Map<Wanted, Found> byWanted = new TreeMap<>(Wanted.ORDER);
+            Map<FetchRequest, FetchResult> byWanted = new TreeMap<>(FetchRequest.ORDER);
             good.forEach(found -> byWanted.put(found.wanted(), found));
             asker.accept(byWanted);
         }

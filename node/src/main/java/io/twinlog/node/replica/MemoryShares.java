@@ -2,7 +2,7 @@ package io.twinlog.node.replica;
 
 import io.twinlog.cluster.Logs;
 import io.twinlog.node.leader.EngineSettings;
-import io.twinlog.node.watches.Watches;
+import io.twinlog.node.watches.WatchService;
 import io.twinlog.storage.memory.SharedStore;
 import io.twinlog.transactions.diskrows.DiskRows;
 import java.util.concurrent.TimeUnit;
@@ -18,14 +18,14 @@ final class MemoryShares {
     private final Logs logs;
     private final Applier applier;
     private final DiskRows diskRows;
-    private final Watches watches;
+    private final WatchService watches;
 
     private long tableLimitBytes;
     private boolean wasCopying;
     private long tablesReserved = -1;
     private long nextReviewNanos = Long.MIN_VALUE;
 
-    MemoryShares(EngineSettings settings, Logs logs, Applier applier, DiskRows diskRows, Watches watches) {
+    MemoryShares(EngineSettings settings, Logs logs, Applier applier, DiskRows diskRows, WatchService watches) {
         this.settings = settings;
         this.logs = logs;
         this.applier = applier;

@@ -1,8 +1,8 @@
 package io.twinlog.node.replica;
 
 import io.twinlog.cluster.Logs;
+import io.twinlog.node.leader.ClientLink;
 import io.twinlog.node.leader.HolderKeeper;
-import io.twinlog.node.leader.Link;
 import io.twinlog.node.leader.LockManager;
 import io.twinlog.node.leader.SeatClocks;
 import io.twinlog.ports.NodeLog;
@@ -19,13 +19,13 @@ final class Roles {
     private final Logs logs;
     private final DiskState disk;
     private final Applier applier;
-    private final Links links;
+    private final ClientLinks links;
     private final SeatClocks.Asker clockAsker;
     private Role role = new Role.Following();
     private @Nullable HolderKeeper holders;
     private String leaderAddressSent = "";
 
-    Roles(Logs logs, DiskState disk, Applier applier, Links links, SeatClocks.Asker clockAsker) {
+    Roles(Logs logs, DiskState disk, Applier applier, ClientLinks links, SeatClocks.Asker clockAsker) {
         this.logs = logs;
         this.disk = disk;
         this.applier = applier;
@@ -62,7 +62,7 @@ final class Roles {
         return role;
     }
 
-    void attach(Link link, Request.Attach attach) {
+    void attach(ClientLink link, Request.Attach attach) {
         Role now = current();
         links.keepAttach(link, attach);
         if (now instanceof Role.Leading leading) {

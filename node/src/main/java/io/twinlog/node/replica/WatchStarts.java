@@ -1,8 +1,8 @@
 package io.twinlog.node.replica;
 
-import io.twinlog.node.leader.Link;
+import io.twinlog.node.leader.ClientLink;
 import io.twinlog.node.sessions.HandedCall;
-import io.twinlog.node.watches.Watches;
+import io.twinlog.node.watches.WatchService;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -20,29 +20,29 @@ import java.util.function.Consumer;
 final class WatchStarts {
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.READ_PATIENCE_MS);
 
-    private record Start(Link link, HandedCall call, Command.Watch command, long giveUpNanos) {
+    private record Start(ClientLink link, HandedCall call, Command.Watch command, long giveUpNanos) {
         Name name() {
             return new Name(link, call.request().sequence());
         }
     }
 
-    private record Name(Link link, long sequence) {}
+    private record Name(ClientLink link, long sequence) {}
 
     private final Applier applier;
-    private final Watches watches;
+    private final WatchService watches;
     private final Consumer<Runnable> whenCurrent;
 
     /** The oldest first. */
     private final SequencedMap<Name, Start> waiting = new LinkedHashMap<>();
 
-    WatchStarts(Applier applier, Watches watches, Consumer<Runnable> whenCurrent) {
+    WatchStarts(Applier applier, WatchService watches, Consumer<Runnable> whenCurrent) {
         this.applier = applier;
         this.watches = watches;
         this.whenCurrent = whenCurrent;
     }
 
     /** @param whole whether this node's tables are fit to be read */
-    void add(Link link, HandedCall call, Command.Watch command, boolean whole) {
+    void add(ClientLink link, HandedCall call, Command.Watch command, boolean whole) {
         Start start = new Start(link, call, command, applier.context().clock().nowNanos() + PATIENCE_NANOS);
         cancel(link, call.request().sequence());
         waiting.put(start.name(), start);
@@ -80,7 +80,7 @@ final class WatchStarts {
     }
 
     /** Ends a watch, whether or not it has begun. */
-    void cancel(Link link, long sequence) {
+    void cancel(ClientLink link, long sequence) {
         Start start = waiting.get(new Name(link, sequence));
         if (start != null) {
             end(start);
@@ -88,7 +88,7 @@ final class WatchStarts {
         watches.cancel(link.connection(), sequence);
     }
 
-    void forget(Link link) {
+    void forget(ClientLink link) {
         waiting.values().stream()
                 .filter(start -> start.link.equals(link))
                 .toList()

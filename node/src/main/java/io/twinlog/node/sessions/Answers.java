@@ -4,7 +4,7 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
-import io.twinlog.transactions.admission.Line;
+import io.twinlog.transactions.admission.AdmissionQueue;
 import io.twinlog.transactions.commit.Batch;
 import io.twinlog.transactions.commit.Tail;
 import io.twinlog.transactions.locks.LockOwner;
@@ -25,19 +25,19 @@ final class Answers implements Batch.Holder {
     final Batch batch;
     private final Worker worker;
     private final Runnable send = this::send;
-    private final @Nullable Session[] sessions = new Session[Runner.CALLS];
-    private final @Nullable Failure[] failures = new Failure[Runner.CALLS];
-    private final Line.@Nullable Pass[] passes = new Line.Pass[Runner.CALLS];
+    private final @Nullable Session[] sessions = new Session[CallRunner.CALLS];
+    private final @Nullable Failure[] failures = new Failure[CallRunner.CALLS];
+    private final AdmissionQueue.@Nullable Pass[] passes = new AdmissionQueue.Pass[CallRunner.CALLS];
 
     /** A read needs no lock manager, so it is kept, and starts over if this one is deposed. */
-    private final @Nullable Call[] reads = new Call[Runner.CALLS];
+    private final @Nullable Call[] reads = new Call[CallRunner.CALLS];
 
-    private final long[] sequences = new long[Runner.CALLS];
-    private final long[] positions = new long[Runner.CALLS];
-    private final int[] resultEnds = new int[Runner.CALLS];
+    private final long[] sequences = new long[CallRunner.CALLS];
+    private final long[] positions = new long[CallRunner.CALLS];
+    private final int[] resultEnds = new int[CallRunner.CALLS];
 
     /** What each answer and those before it take, the reasons of failures too. */
-    private final long[] chargeEnds = new long[Runner.CALLS];
+    private final long[] chargeEnds = new long[CallRunner.CALLS];
 
     private final ByteSink results = new ByteSink(1 << 10);
     /** The locks of the transactions that have committed since the last {@link #place}. */
@@ -77,7 +77,7 @@ final class Answers implements Batch.Holder {
     }
 
     /** The commit travels with the batch, so it reaches the loop after all that it read and before its client's next attach. */
-    void addDiskCommit(DiskLog log, DiskLog.Commit commit) {
+    void addDiskCommit(DiskCommitQueue log, DiskCommitQueue.Commit commit) {
         diskCommits.add(() -> log.submit(commit));
     }
 

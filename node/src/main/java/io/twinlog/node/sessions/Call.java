@@ -3,10 +3,10 @@ package io.twinlog.node.sessions;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.wire.EncodedCall;
-import io.twinlog.transactions.admission.Binding;
-import io.twinlog.transactions.admission.Holding;
-import io.twinlog.transactions.admission.Line;
-import io.twinlog.transactions.diskrows.Fetched;
+import io.twinlog.transactions.admission.AdmissionQueue;
+import io.twinlog.transactions.admission.Reservation;
+import io.twinlog.transactions.admission.SessionBinding;
+import io.twinlog.transactions.diskrows.FetchedRows;
 import io.twinlog.transactions.execute.Operation;
 import io.twinlog.transactions.execute.ProgramSource;
 import io.twinlog.transactions.state.ClientRecord;
@@ -33,7 +33,7 @@ final class Call {
 
     /** Null for a command that any node answers. */
     @Nullable
-    Binding binding;
+    SessionBinding binding;
 
     long deadlineNanos;
 
@@ -55,7 +55,7 @@ final class Call {
     Operation operation;
 
     @Nullable
-    Fetched fetched;
+    FetchedRows fetched;
 
     /** What the keys of the fetch that it waits for take of the heap. */
     long wantedBytes;
@@ -68,13 +68,13 @@ final class Call {
 
     /** Null until it asks for locks. It ends with the call, unless the call has let go of it. */
     @Nullable
-    Transaction transaction;
+    LockingTransaction transaction;
 
     /** Its places in the lines for a large run, a large answer and the disk log. */
-    Line.@Nullable Pass runPass;
+    AdmissionQueue.@Nullable Pass runPass;
 
-    Line.@Nullable Pass answerPass;
-    Line.@Nullable Pass diskPass;
+    AdmissionQueue.@Nullable Pass answerPass;
+    AdmissionQueue.@Nullable Pass diskPass;
 
     /** For a read on a follower: the tables that have been proved to hold all that was acknowledged before it. */
     @Nullable
@@ -93,13 +93,13 @@ final class Call {
     int timesBlocked;
 
     /** What it is charged while it waits. Until it first does, it is paid for with its frame. */
-    private final Holding room;
+    private final Reservation room;
 
     private Inbox.@Nullable Frame frame;
 
     Call(Session session) {
         this.session = session;
-        this.room = new Holding(session.worker.place.budget.waiting());
+        this.room = new Reservation(session.worker.place.budget.waiting());
     }
 
     void read(Session owner, Inbox.@Nullable Frame from, ByteSource in, long sentAtNanos) {
@@ -120,7 +120,7 @@ final class Call {
                 + wantedBytes
                 + (fetched == null ? 0 : fetched.bytes())
                 + (transaction == null ? 0 : transaction.heapBytes());
-        Holding payer = room;
+        Reservation payer = room;
         if (transaction != null && isPart()) {
             room.release();
             payer = transaction.room;
@@ -185,7 +185,7 @@ final class Call {
         diskPass = leave(diskPass);
     }
 
-    static Line.@Nullable Pass leave(Line.@Nullable Pass pass) {
+    static AdmissionQueue.@Nullable Pass leave(AdmissionQueue.@Nullable Pass pass) {
         if (pass != null) {
             pass.leave();
         }

@@ -1,6 +1,6 @@
 package io.twinlog.node.sessions;
 
-import io.twinlog.transactions.admission.Pool;
+import io.twinlog.transactions.admission.MemoryPool;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -16,13 +16,13 @@ final class DiskBacklog {
     private static final int PART_IF_QUICK = 4;
     private static final int PART_IF_SLOW = 32;
 
-    private final Pool.Account waiting;
+    private final MemoryPool.Account waiting;
     private final long roomBytes;
     private int calls;
     private long movedNanos;
     private long lastWaitNanos;
 
-    DiskBacklog(Pool.Account waiting, long roomBytes) {
+    DiskBacklog(MemoryPool.Account waiting, long roomBytes) {
         this.waiting = waiting;
         this.roomBytes = roomBytes;
     }

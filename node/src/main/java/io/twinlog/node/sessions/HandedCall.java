@@ -1,7 +1,7 @@
 package io.twinlog.node.sessions;
 
 import io.twinlog.protocol.Request;
-import io.twinlog.transactions.admission.Binding;
+import io.twinlog.transactions.admission.SessionBinding;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,4 +10,5 @@ import org.jspecify.annotations.Nullable;
  * @param binding null for a command that any node answers
  * @param onTaken ends the charge for it among the session's requests
  */
-public record HandedCall(Request.Call request, @Nullable Binding binding, long deadlineNanos, Runnable onTaken) {}
+public record HandedCall(
+        Request.Call request, @Nullable SessionBinding binding, long deadlineNanos, Runnable onTaken) {}

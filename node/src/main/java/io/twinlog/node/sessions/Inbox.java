@@ -3,8 +3,8 @@ package io.twinlog.node.sessions;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.wire.Wire;
+import io.twinlog.transactions.admission.MemoryPool;
 import io.twinlog.transactions.admission.Permit;
-import io.twinlog.transactions.admission.Pool;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +61,7 @@ final class Inbox {
     }
 
     private final FrameBuffers buffers;
-    private final Pool.Account account;
+    private final MemoryPool.Account account;
     private final Permit.Place line;
     private final ArrayDeque<Frame> frames = new ArrayDeque<>(4);
 
@@ -79,7 +79,7 @@ final class Inbox {
     /** Bytes that came when no frame could be begun. */
     private @Nullable ByteBuffer stash;
 
-    Inbox(FrameBuffers buffers, Pool.Account account, Permit largeFrame) {
+    Inbox(FrameBuffers buffers, MemoryPool.Account account, Permit largeFrame) {
         this.buffers = buffers;
         this.account = account;
         this.line = largeFrame.newPlace();

@@ -15,11 +15,11 @@ import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.wire.EncodedCall;
 import io.twinlog.protocol.wire.EncodedProgram;
 import io.twinlog.protocol.wire.RequestDecoder;
-import io.twinlog.transactions.admission.Binding;
+import io.twinlog.transactions.admission.AdmissionQueue;
 import io.twinlog.transactions.admission.Credit;
 import io.twinlog.transactions.admission.FairQueue;
 import io.twinlog.transactions.admission.HeapMeter;
-import io.twinlog.transactions.admission.Line;
+import io.twinlog.transactions.admission.SessionBinding;
 import io.twinlog.transactions.execute.ProgramSource;
 import io.twinlog.transactions.execute.SchemaChanges;
 import java.util.ArrayDeque;
@@ -52,7 +52,7 @@ final class Intake {
 
     private final Session session;
     private final Worker worker;
-    private final Workplace place;
+    private final WorkerGroup place;
     private final FairQueue<Intake>.Share share;
 
     private final Credit credit;
@@ -67,7 +67,7 @@ final class Intake {
     /** The calls that were sent again and had never run. They go before those that were sent later. */
     private final ArrayDeque<Call> resent = new ArrayDeque<>(0);
 
-    private @Nullable Binding binding;
+    private @Nullable SessionBinding binding;
     private Version boundRecord = Version.ZERO;
     private long lastSequence;
     private long confirmedBelow;
@@ -82,7 +82,7 @@ final class Intake {
     private boolean stalled;
 
     /** Its place in the line for large runs, while a large program is next to be prepared. */
-    private Line.@Nullable Pass preparing;
+    private AdmissionQueue.@Nullable Pass preparing;
 
     private long largeProgram = NO_PROGRAM;
 
@@ -103,7 +103,7 @@ final class Intake {
         share.belongTo(access.principal());
     }
 
-    void bind(Binding newBinding, Version record) {
+    void bind(SessionBinding newBinding, Version record) {
         binding = newBinding;
         boundRecord = record;
         lastSequence = 0;
@@ -517,7 +517,7 @@ final class Intake {
             if (credit.endTurn(waitNanos, nowNanos)) {
                 grantCredit();
             }
-            if (waitNanos > BACKLOG_NANOS && place.view() instanceof View.Leading leading) {
+            if (waitNanos > BACKLOG_NANOS && place.view() instanceof TableView.Leading leading) {
                 leading.tail().noteBacklog();
             }
         }

@@ -21,13 +21,13 @@ final class LockingRuns {
     private static final int MOST_DISK_COMMITS = 1024;
 
     private final Worker worker;
-    private final Workplace place;
-    private final Bench tools;
+    private final WorkerGroup place;
+    private final ExecutionContext tools;
     final DirectWorkspace direct;
-    final View.Leading manager;
+    final TableView.Leading manager;
     private final ByteSink noResult = new ByteSink(0);
 
-    LockingRuns(Worker worker, Bench tools, DirectWorkspace direct, View.Leading manager) {
+    LockingRuns(Worker worker, ExecutionContext tools, DirectWorkspace direct, TableView.Leading manager) {
         this.worker = worker;
         this.place = worker.place;
         this.tools = tools;
@@ -40,7 +40,7 @@ final class LockingRuns {
         if (!call.isPart()) {
             return tools.newLockingWorkspace();
         }
-        Transaction transaction = worker.transactions.of(call, manager.locks(), tools, nowNanos);
+        LockingTransaction transaction = worker.transactions.of(call, manager.locks(), tools, nowNanos);
         transaction.checkAlive();
         return Objects.requireNonNull(transaction.workspace);
     }
@@ -76,7 +76,7 @@ final class LockingRuns {
     }
 
     private boolean hasRoomOnDisk(Call call, LockingWorkspace run, int resultBytes) {
-        DiskLog log = manager.diskLog();
+        DiskCommitQueue log = manager.diskLog();
         long clientId = clientIdOf(call);
         log.checkDisks();
         if (!log.checkRoom(clientId, resultBytes)) {
@@ -110,17 +110,17 @@ final class LockingRuns {
     }
 
     private @Nullable LockOwner takeLocks(Call call, LockingWorkspace run, long nowNanos) {
-        Transaction transaction = call.transaction;
+        LockingTransaction transaction = call.transaction;
         if (transaction == null || (!call.isPart() && transaction.owner.isReleased())) {
             call.age = call.age != 0 ? call.age : TimeUnit.NANOSECONDS.toMicros(nowNanos);
-            transaction = new Transaction(call, manager.locks(), call.age, null, null);
+            transaction = new LockingTransaction(call, manager.locks(), call.age, null, null);
             call.transaction = transaction;
         }
         return run.takeLocks(manager.locks(), transaction.owner, nowNanos, call.deadlineNanos);
     }
 
     private boolean commitOnDisk(Call call, LockingWorkspace run, ByteSink result, Answers answers) {
-        Transaction transaction = Objects.requireNonNull(call.transaction);
+        LockingTransaction transaction = Objects.requireNonNull(call.transaction);
         if (!manager.locks().startCommitting(transaction.owner)) {
             run.discard();
             return false;
@@ -130,7 +130,7 @@ final class LockingRuns {
         manager.diskLog().takeRoom(clientIdOf(call), result.size());
         answers.addDiskCommit(
                 manager.diskLog(),
-                new DiskLog.Commit(
+                new DiskCommitQueue.Commit(
                         new CallId(clientIdOf(call), call.encoded.sequence()),
                         result.toByteArray(),
                         run.schemaChange(),
@@ -147,7 +147,7 @@ final class LockingRuns {
 
     /** A call that was expected to write a disk table and did not may hold no locks, so it may still meet one here. */
     private boolean commitInMemory(Call call, LockingWorkspace run, ByteSink result, Answers answers) {
-        Transaction transaction = call.transaction;
+        LockingTransaction transaction = call.transaction;
         LockOwner owner = transaction == null ? null : transaction.owner;
         Failure failure = direct.runAs(
                 owner,

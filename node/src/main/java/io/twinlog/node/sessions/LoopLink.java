@@ -4,9 +4,9 @@ import io.twinlog.ports.Access;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
-import io.twinlog.transactions.admission.Binding;
 import io.twinlog.transactions.admission.ClientConnection;
-import io.twinlog.transactions.admission.Pool;
+import io.twinlog.transactions.admission.MemoryPool;
+import io.twinlog.transactions.admission.SessionBinding;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Carries a session's requests to the loop, and the loop's replies back. Both are charged to it on the way. */
@@ -19,7 +19,7 @@ final class LoopLink implements ClientConnection {
 
     private final Session session;
     private final Worker worker;
-    private final Workplace place;
+    private final WorkerGroup place;
     private final Access access;
     private final AtomicInteger inTransit = new AtomicInteger();
 
@@ -53,7 +53,7 @@ final class LoopLink implements ClientConnection {
         lookUps++;
         Runnable onTaken = charge(0);
         place.threads.onLoop(() -> {
-            boolean neverRan = place.view() instanceof View.Leading leading
+            boolean neverRan = place.view() instanceof TableView.Leading leading
                     && leading.resends().neverRan(resent, this::send);
             worker.execute(() -> {
                 lookUps--;
@@ -67,14 +67,14 @@ final class LoopLink implements ClientConnection {
         Runnable onTaken = charge(bytes);
         place.threads.onLoop(() -> {
             onTaken.run();
-            worker.desk.onRequest(this, request);
+            worker.loopRequests.onRequest(this, request);
         });
     }
 
     void hand(Call call, Request.Call request) {
         HandedCall handed = new HandedCall(request, call.binding, call.deadlineNanos, charge(call.encoded.bytes()));
         place.threads.onLoop(() -> {
-            if (!worker.desk.onCall(this, handed)) {
+            if (!worker.loopRequests.onCall(this, handed)) {
                 handed.onTaken().run();
             }
         });
@@ -91,7 +91,7 @@ final class LoopLink implements ClientConnection {
 
     void onClosed() {
         access.close();
-        place.threads.onLoop(() -> worker.desk.onClosed(this));
+        place.threads.onLoop(() -> worker.loopRequests.onClosed(this));
     }
 
     @Override
@@ -126,7 +126,7 @@ final class LoopLink implements ClientConnection {
     }
 
     @Override
-    public void bind(Binding binding, Reply.Attached answer) {
+    public void bind(SessionBinding binding, Reply.Attached answer) {
         Schema schema = place.schema();
         worker.execute(() -> {
             session.intake.bind(binding, answer.session());
@@ -144,7 +144,7 @@ final class LoopLink implements ClientConnection {
     /** One batch of changes can overdraw the pool by itself, for as long as its watcher takes to read it. */
     @Override
     public boolean hasRoomForAnswer() {
-        Pool pool = place.budget.answers();
+        MemoryPool pool = place.budget.answers();
         return !congested()
                 || (session.answers.heldBytes() < pool.grainBytes() && pool.freeBytes() > -pool.capacityBytes());
     }

@@ -3,9 +3,9 @@ package io.twinlog.node.sessions;
 import io.twinlog.ports.Outlet;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
-import io.twinlog.transactions.admission.Budget;
-import io.twinlog.transactions.admission.Line;
-import io.twinlog.transactions.admission.Pool;
+import io.twinlog.transactions.admission.AdmissionQueue;
+import io.twinlog.transactions.admission.HeapBudget;
+import io.twinlog.transactions.admission.MemoryPool;
 import org.jspecify.annotations.Nullable;
 
 /** A session's replies, from their encoding until they have left the process. */
@@ -15,11 +15,11 @@ final class Outbox {
 
     final long congestedBytes;
     private final long mostHeldBytes;
-    private final Workplace place;
+    private final WorkerGroup place;
     private final ReplyWriter writer;
     private final Outlet outlet;
     private final FrameQueue queue;
-    private final Pool.Account account;
+    private final MemoryPool.Account account;
     private final Runnable onBacklog;
     private SchemaFeed schemaFeed;
     private SchemaEdition sentSchema = SchemaEdition.NONE;
@@ -30,7 +30,7 @@ final class Outbox {
     private long chargedBytes;
 
     /** The place of an answer that is held beside the pool, and how much of that is still to be sent. */
-    private Line.@Nullable Pass largeAnswer;
+    private AdmissionQueue.@Nullable Pass largeAnswer;
 
     private long besideBytes;
 
@@ -38,7 +38,7 @@ final class Outbox {
     private long progressNanos;
 
     /** @param onBacklog is run when a flush leaves bytes behind; {@link #review} must then be called now and then */
-    Outbox(Workplace place, ReplyWriter writer, Outlet outlet, Pool.Account account, Runnable onBacklog) {
+    Outbox(WorkerGroup place, ReplyWriter writer, Outlet outlet, MemoryPool.Account account, Runnable onBacklog) {
         this.place = place;
         this.schemaFeed = place.plainSchemaFeed;
         this.writer = writer;
@@ -95,7 +95,7 @@ final class Outbox {
      * Call this just before an answer. With a pass the answer takes nothing from the pool, and gives the pass up once
      * it has left.
      */
-    void holdBeside(Line.@Nullable Pass pass, int bytes) {
+    void holdBeside(AdmissionQueue.@Nullable Pass pass, int bytes) {
         if (pass != null) {
             largeAnswer = pass;
             besideBytes = bytes;
@@ -170,7 +170,7 @@ final class Outbox {
 
     /** Whether it holds memory that others wait for: more than any session may, a shared frame, or the one large answer. */
     boolean holdsMemoryInDemand() {
-        Budget budget = place.budget;
+        HeapBudget budget = place.budget;
         return ((account.heldBytes() > budget.answers().grainBytes() || !queue.isEmpty())
                         && budget.answers().isShort())
                 || (largeAnswer != null && budget.largeAnswer().hasWaiters());

@@ -6,7 +6,7 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.wire.FrameWriter;
 import io.twinlog.protocol.wire.Wire;
-import io.twinlog.transactions.admission.Binding;
+import io.twinlog.transactions.admission.SessionBinding;
 import io.twinlog.transactions.execute.Operation;
 import io.twinlog.transactions.state.ClientRecord;
 import java.util.HashMap;
@@ -21,7 +21,7 @@ public final class OwnCalls {
     private static final int TIMEOUT_MS = 30_000;
 
     private final Worker worker;
-    private final Binding binding = new Binding(0, new ClientRecord(0, ""), 0);
+    private final SessionBinding binding = new SessionBinding(0, new ClientRecord(0, ""), 0);
     private final Map<Long, Consumer<Optional<Reply.Failed>>> unanswered = new HashMap<>();
     private long lastSequence;
 
@@ -64,7 +64,7 @@ public final class OwnCalls {
         }
     }
 
-    /** No more of its calls run after this, and none is answered. The gate must be shut. */
+    /** No more of its calls run after this, and none is answered. Call this at a safepoint. */
     public void close() {
         binding.end();
         unanswered.clear();

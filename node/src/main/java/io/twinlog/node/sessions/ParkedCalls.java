@@ -3,10 +3,10 @@ package io.twinlog.node.sessions;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
-import io.twinlog.transactions.admission.Line;
-import io.twinlog.transactions.diskrows.Fetched;
-import io.twinlog.transactions.diskrows.Found;
-import io.twinlog.transactions.diskrows.Wanted;
+import io.twinlog.transactions.admission.AdmissionQueue;
+import io.twinlog.transactions.diskrows.FetchRequest;
+import io.twinlog.transactions.diskrows.FetchResult;
+import io.twinlog.transactions.diskrows.FetchedRows;
 import io.twinlog.transactions.locks.LockOwner;
 import io.twinlog.transactions.state.MemoryState;
 import java.util.ArrayList;
@@ -49,7 +49,7 @@ final class ParkedCalls {
         /** What the call waits for, as an error message would say it. */
         final String waitsFor;
 
-        Line.@Nullable Pass pass;
+        AdmissionQueue.@Nullable Pass pass;
 
         /** The size of the answer that it had no room for, if that is why it waits. */
         int answerBytes;
@@ -70,7 +70,7 @@ final class ParkedCalls {
             return !equals(parked.get(call));
         }
 
-        Line.Pass join(Line.Caller line, long weight, long deadlineNanos) {
+        AdmissionQueue.Pass join(AdmissionQueue.Caller line, long weight, long deadlineNanos) {
             pass = line.join(weight, deadlineNanos, () -> worker.execute(() -> wake(this)));
             return pass;
         }
@@ -115,7 +115,7 @@ final class ParkedCalls {
     }
 
     private final Worker worker;
-    private final Workplace place;
+    private final WorkerGroup place;
     private final Map<Call, Ticket> parked = new LinkedHashMap<>();
     private final Map<LockOwner, Blocked> blocked = new LinkedHashMap<>();
     private final Queue<Alarm> alarms = new PriorityQueue<>(Comparator.comparingLong(Alarm::atNanos));
@@ -151,7 +151,7 @@ final class ParkedCalls {
         if (memory != null && !tickets.isEmpty()) {
             unasked = new ArrayList<>();
             Runnable proved = () -> tickets.forEach(ticket -> onCurrent(ticket, memory));
-            place.threads.onLoop(() -> worker.desk.whenCurrent(memory, () -> worker.execute(proved)));
+            place.threads.onLoop(() -> worker.loopRequests.whenCurrent(memory, () -> worker.execute(proved)));
         }
     }
 
@@ -173,7 +173,7 @@ final class ParkedCalls {
         }
     }
 
-    /** For a heavy call that the workplace {@link Workplace#suspects suspects}. It is known never to have committed. */
+    /** For a heavy call that the worker group {@link WorkerGroup#suspects suspects}. It is known never to have committed. */
     void awaitSpareNode(Call call) {
         call.dropOneShotLocks();
         var _ = park(new Ticket(call, SPARE_NODE), false);
@@ -188,25 +188,25 @@ final class ParkedCalls {
         var _ = park(ticket, true);
     }
 
-    void awaitRows(Call call, List<Wanted> missed) {
+    void awaitRows(Call call, List<FetchRequest> missed) {
         if (call.fetched == null && !place.diskRows.canFetchWithin(call.deadlineNanos - place.clock.nowNanos())) {
             call.session.intake.refuse(call, DISK_BUSY);
             return;
         }
-        Fetched fetched = call.fetched != null
+        FetchedRows fetched = call.fetched != null
                 ? call.fetched
-                : new Fetched().by(call.session.link().principal());
+                : new FetchedRows().by(call.session.link().principal());
         call.fetched = fetched;
-        call.wantedBytes = missed.stream().mapToLong(Wanted::bytes).sum();
+        call.wantedBytes = missed.stream().mapToLong(FetchRequest::bytes).sum();
         Ticket ticket = new Ticket(call, "a disk read");
         if (park(ticket, true)) {
             countAsDiskWait(ticket);
-            Consumer<List<Found>> done = found -> worker.execute(() -> onRows(ticket, fetched, found));
-            place.threads.onLoop(() -> worker.desk.fetch(missed, fetched, done));
+            Consumer<List<FetchResult>> done = found -> worker.execute(() -> onRows(ticket, fetched, found));
+            place.threads.onLoop(() -> worker.loopRequests.fetch(missed, fetched, done));
         }
     }
 
-    private void onRows(Ticket ticket, Fetched fetched, List<Found> found) {
+    private void onRows(Ticket ticket, FetchedRows fetched, List<FetchResult> found) {
         if (!ticket.isVoid()) {
             fetched.addAll(found);
             ticket.call.wantedBytes = 0;
@@ -256,7 +256,7 @@ final class ParkedCalls {
         ticket.call.session.diskBacklog.onWaitBegun(ticket.diskWaitBeganNanos);
     }
 
-    private boolean awaitTurn(Ticket ticket, Line.Pass pass) {
+    private boolean awaitTurn(Ticket ticket, AdmissionQueue.Pass pass) {
         Call call = ticket.call;
         if (pass.isAdmitted()) {
             return true;
@@ -280,7 +280,7 @@ final class ParkedCalls {
             call.session.intake.refuse(call, NO_ROOM);
             return false;
         }
-        if (!(place.view() instanceof View.Leading)) {
+        if (!(place.view() instanceof TableView.Leading)) {
             call.deadlineNanos = Math.min(call.deadlineNanos, place.clock.nowNanos() + PATIENCE_NANOS);
         }
         parked.put(call, ticket);

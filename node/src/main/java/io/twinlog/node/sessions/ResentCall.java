@@ -2,7 +2,7 @@ package io.twinlog.node.sessions;
 
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
-import io.twinlog.transactions.admission.Binding;
+import io.twinlog.transactions.admission.SessionBinding;
 import java.util.function.Consumer;
 
 /**
@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * @param mayCommitInMemory whether it could commit and leave no trace in the disk log
  */
 public record ResentCall(
-        Binding binding,
+        SessionBinding binding,
         long sequence,
         Request.FirstSent firstSent,
         boolean isRun,

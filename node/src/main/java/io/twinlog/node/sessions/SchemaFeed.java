@@ -4,7 +4,7 @@ import io.twinlog.protocol.Identities;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.SchemaEdit;
-import io.twinlog.transactions.admission.Pool;
+import io.twinlog.transactions.admission.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -21,7 +21,7 @@ final class SchemaFeed {
 
     private record Step(SchemaEdition from, SchemaEdition to, SharedFrame frame) {}
 
-    private final Pool pool;
+    private final MemoryPool pool;
     private final boolean withIdentities;
     private final Deque<Step> edits = new ArrayDeque<>();
     private long editBytes;
@@ -29,7 +29,7 @@ final class SchemaFeed {
     private @Nullable Step whole;
 
     /** @param withIdentities false for the sessions of protocol version 4 */
-    SchemaFeed(Pool pool, boolean withIdentities) {
+    SchemaFeed(MemoryPool pool, boolean withIdentities) {
         this.pool = pool;
         this.withIdentities = withIdentities;
     }

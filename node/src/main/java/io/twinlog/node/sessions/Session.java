@@ -14,9 +14,9 @@ import io.twinlog.protocol.wire.EncodedCall;
 import io.twinlog.protocol.wire.EncodedProgram;
 import io.twinlog.protocol.wire.RequestDecoder;
 import io.twinlog.protocol.wire.Wire;
+import io.twinlog.transactions.admission.AdmissionQueue;
 import io.twinlog.transactions.admission.FairQueue;
-import io.twinlog.transactions.admission.Line;
-import io.twinlog.transactions.admission.Pool;
+import io.twinlog.transactions.admission.MemoryPool;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -46,17 +46,17 @@ public final class Session {
     private static final long HURRIED_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     final Worker worker;
-    final Pool.Account requests;
-    final Pool.Account waiting;
-    final Pool.Account answers;
-    final Line.Caller largeRuns;
-    final Line.Caller largeAnswers;
-    final Line.Caller diskCommits;
+    final MemoryPool.Account requests;
+    final MemoryPool.Account waiting;
+    final MemoryPool.Account answers;
+    final AdmissionQueue.Caller largeRuns;
+    final AdmissionQueue.Caller largeAnswers;
+    final AdmissionQueue.Caller diskCommits;
     final DiskBacklog diskBacklog;
     final Inbox inbox;
     final Outbox outbox;
     final Intake intake;
-    private final Workplace place;
+    private final WorkerGroup place;
     private final Outlet outlet;
     private final Authenticator authenticator;
     private @Nullable LoopLink link;
@@ -316,7 +316,7 @@ public final class Session {
     }
 
     private boolean isHoarding(long nowNanos) {
-        Pool pool = place.budget.requests();
+        MemoryPool pool = place.budget.requests();
         boolean holdsRequests = (requests.heldBytes() > pool.grainBytes() && pool.isShort())
                 || ((inbox.isBesidePool() || requests.heldBytes() > pool.grainBytes())
                         && pool.beside().hasWaiters());

@@ -8,7 +8,7 @@ import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.wire.EncodedProgram;
 import io.twinlog.protocol.wire.Wire;
-import io.twinlog.transactions.admission.Pool;
+import io.twinlog.transactions.admission.MemoryPool;
 import io.twinlog.transactions.execute.PreparedProgram;
 import io.twinlog.transactions.execute.Programs;
 import java.nio.ByteBuffer;
@@ -43,7 +43,7 @@ final class SessionPrograms {
     }
 
     private final Programs shared;
-    private final Pool.Account account;
+    private final MemoryPool.Account account;
     private @Nullable Slot[] slots = {};
     private long bytes;
     private long steps;
@@ -52,7 +52,7 @@ final class SessionPrograms {
     private @Nullable Slot unkept;
 
     /** @param account pays for the slots. The programs themselves are paid for once, by the node. */
-    SessionPrograms(Programs shared, Pool.Account account) {
+    SessionPrograms(Programs shared, MemoryPool.Account account) {
         this.shared = shared;
         this.account = account;
     }

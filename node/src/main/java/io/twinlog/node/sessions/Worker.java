@@ -26,7 +26,7 @@ public final class Worker {
     /** Filling a batch stops after this many sessions, even if none had anything to run. */
     private static final int MOST_TURNS = 256;
 
-    private static final int MOST_SPARE_CALLS = 4 * Runner.CALLS;
+    private static final int MOST_SPARE_CALLS = 4 * CallRunner.CALLS;
 
     /** Attending to sessions takes at most about a twentieth of the thread, however many need it. */
     private static final long REST_PER_SESSION_NANOS = 5_000;
@@ -34,14 +34,14 @@ public final class Worker {
     private static final long SOON_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     final int number;
-    final Workplace place;
-    final Desk desk;
+    final WorkerGroup place;
+    final LoopRequests loopRequests;
     final FairQueue<Intake> queue = new FairQueue<>();
     final FrameBuffers frameBuffers = new FrameBuffers();
     final ReplyWriter replies = new ReplyWriter();
-    final Transactions transactions = new Transactions();
+    final InteractiveTransactions transactions = new InteractiveTransactions();
     final ParkedCalls parked;
-    final Runner runner;
+    final CallRunner runner;
     final HeapMeter heap;
 
     /** This object is used to step over calls as they arrive. */
@@ -62,16 +62,16 @@ public final class Worker {
     private long restUntilNanos;
     private volatile int parkedCount;
 
-    public Worker(int number, Workplace place, Desk desk) {
+    public Worker(int number, WorkerGroup place, LoopRequests loopRequests) {
         this.number = number;
         this.place = place;
-        this.desk = desk;
+        this.loopRequests = loopRequests;
         this.heap = new HeapMeter(place.heap, place.programs::dropPlans);
         this.parked = new ParkedCalls(this);
-        this.runner = new Runner(this);
+        this.runner = new CallRunner(this);
     }
 
-    public Workplace place() {
+    public WorkerGroup place() {
         return place;
     }
 

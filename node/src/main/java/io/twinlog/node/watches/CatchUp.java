@@ -33,12 +33,12 @@ final class CatchUp {
     /** A pass also reads this many times what was applied since the last, so that each scan gains on the busiest log. */
     private static final int GAIN = 4;
 
-    private final History history;
+    private final ChangeHistory history;
     private final Supplier<PastTables> past;
-    private final Cursor.Output output;
-    private final Consumer<Watch> onCurrent;
-    private final NavigableMap<Long, Set<Watch>> waiting = new TreeMap<>();
-    private final Map<ClientConnection, Set<Watch>> congested = new LinkedHashMap<>();
+    private final WatchCursor.Output output;
+    private final Consumer<WatchStream> onCurrent;
+    private final NavigableMap<Long, Set<WatchStream>> waiting = new TreeMap<>();
+    private final Map<ClientConnection, Set<WatchStream>> congested = new LinkedHashMap<>();
     private final List<Scan> scans;
 
     private int turn;
@@ -46,7 +46,11 @@ final class CatchUp {
     private long bytesLeft;
     private long retryNanos = Long.MIN_VALUE;
 
-    CatchUp(History history, Supplier<PastTables> past, Cursor.Output output, Consumer<Watch> onCurrent) {
+    CatchUp(
+            ChangeHistory history,
+            Supplier<PastTables> past,
+            WatchCursor.Output output,
+            Consumer<WatchStream> onCurrent) {
         this.history = history;
         this.past = past;
         this.output = output;
@@ -57,7 +61,7 @@ final class CatchUp {
     }
 
     /** The watch has no cursor, and this node has applied more than its position. */
-    void add(Watch watch) {
+    void add(WatchStream watch) {
         if (watch.connection.congested()) {
             put(congested, watch.connection, watch);
         } else {
@@ -66,16 +70,16 @@ final class CatchUp {
     }
 
     /** For a watch that has no cursor. */
-    void remove(Watch watch) {
+    void remove(WatchStream watch) {
         remove(congested, watch.connection, watch);
         remove(waiting, watch.position, watch);
     }
 
-    private static <K> void remove(Map<K, Set<Watch>> sets, K key, Watch watch) {
+    private static <K> void remove(Map<K, Set<WatchStream>> sets, K key, WatchStream watch) {
         sets.computeIfPresent(key, (_, set) -> set.remove(watch) && set.isEmpty() ? null : set);
     }
 
-    private static <K> void put(Map<K, Set<Watch>> sets, K key, Watch watch) {
+    private static <K> void put(Map<K, Set<WatchStream>> sets, K key, WatchStream watch) {
         sets.computeIfAbsent(key, _ -> LinkedHashSet.newLinkedHashSet(1)).add(watch);
     }
 
@@ -117,7 +121,7 @@ final class CatchUp {
     }
 
     private final class Scan {
-        private final Cursor cursor = new Cursor(output, 1);
+        private final WatchCursor cursor = new WatchCursor(output, 1);
         /** From where it last stopped, gives the position of a waiting watch. */
         private final LongUnaryOperator nextStart;
 
@@ -144,7 +148,7 @@ final class CatchUp {
                 readRecord(nextRecord++);
                 if (nextRecord == history.next()) {
                     cursor.flush();
-                    for (Watch watch : cursor.watches()) {
+                    for (WatchStream watch : cursor.watches()) {
                         cursor.remove(watch);
                         onCurrent.accept(watch);
                     }
@@ -156,7 +160,7 @@ final class CatchUp {
 
         private void readRecord(long number) {
             Coverage.WATCH_HISTORY_READ.mark();
-            History.Applied record = history.get(number);
+            ChangeHistory.Applied record = history.get(number);
             bytesLeft -= RECORD_BYTES + (record == null ? 0 : record.entry().length);
             long before = record == null ? Long.MAX_VALUE : new MemoryEntry(record.entry()).position();
             if (record == null || before > position) {
@@ -178,15 +182,15 @@ final class CatchUp {
         }
 
         private void takeAlong(long from, long until) {
-            Map<Long, Set<Watch>> passed = waiting.subMap(from, until);
-            List<Watch> joining = new ArrayList<>();
+            Map<Long, Set<WatchStream>> passed = waiting.subMap(from, until);
+            List<WatchStream> joining = new ArrayList<>();
             passed.values().forEach(joining::addAll);
             passed.clear();
             joining.forEach(cursor::add);
             joining.forEach(this::endIfNamesAreForgotten);
         }
 
-        private void endIfNamesAreForgotten(Watch watch) {
+        private void endIfNamesAreForgotten(WatchStream watch) {
             if (!past.get().reaches(Math.max(position, watch.position), watch.table.name())) {
                 output.end(watch, Reply.WatchEnd.GAP);
             }

@@ -36,20 +36,20 @@ final class Delivery {
     private record Address(
             ClientConnection connection,
             int skipped,
-            @Nullable Watch only) {}
+            @Nullable WatchStream only) {}
 
     private final Map<Table, Shown> shownTables = new HashMap<>();
     private final Supplier<MemoryState> memory;
-    private final Consumer<Watch> onCongested;
+    private final Consumer<WatchStream> onCongested;
 
     /** @param onCongested gets each watch that was not sent its changes, with its position just before them */
-    Delivery(Supplier<MemoryState> memory, Consumer<Watch> onCongested) {
+    Delivery(Supplier<MemoryState> memory, Consumer<WatchStream> onCongested) {
         this.memory = memory;
         this.onCongested = onCongested;
     }
 
     /** The watches are of one table, and neither list is empty. */
-    void send(List<Watch> watches, List<Reply.Change> batch, Version through) {
+    void send(List<WatchStream> watches, List<Reply.Change> batch, Version through) {
         Table watched = watches.getFirst().table;
         long last = batch.getLast().position();
         Table latest = Objects.requireNonNullElseGet(
@@ -61,7 +61,7 @@ final class Delivery {
         address(watches, changes).forEach((to, sharers) -> {
             List<Reply.Change> fresh = changes.subList(to.skipped, changes.size());
             List<Long> sequences = new ArrayList<>();
-            for (Watch watch : sharers) {
+            for (WatchStream watch : sharers) {
                 if (to.connection.congested()) {
                     watch.position = fresh.getFirst().position() - 1;
                     onCongested.accept(watch);
@@ -84,9 +84,9 @@ final class Delivery {
     }
 
     /** A batch for one watch is left for its worker to encode, which spares the loop. */
-    private static Map<Address, List<Watch>> address(List<Watch> watches, List<Reply.Change> changes) {
-        Map<Address, List<Watch>> addresses = new LinkedHashMap<>();
-        for (Watch watch : watches) {
+    private static Map<Address, List<WatchStream>> address(List<WatchStream> watches, List<Reply.Change> changes) {
+        Map<Address, List<WatchStream>> addresses = new LinkedHashMap<>();
+        for (WatchStream watch : watches) {
             int skipped = 0;
             while (skipped < changes.size() && changes.get(skipped).position() <= watch.position) {
                 skipped++;
@@ -100,7 +100,7 @@ final class Delivery {
         return addresses;
     }
 
-    private static void name(Watch watch, Table shown) {
+    private static void name(WatchStream watch, Table shown) {
         if (!shown.equals(watch.told)) {
             watch.told = shown;
             watch.connection.send(new Reply.WatchedTable(watch.sequence, shown));

@@ -28,25 +28,25 @@ class EncodingTest {
     void notes() {
         for (int round = 0; round < ROUNDS; round++) {
             String origin = random.nextBoolean() ? null : name();
-            Reading reading = new Reading(any(Storage.values()), random.nextLong(), random.nextLong());
-            Map<TableRef, Tally> tallies = Map.of(table(), new Tally(random.nextInt(1000), random.nextLong()));
-            Note note = any(new Note[] {
-                new Note.Question(reading),
-                new Note.Answer(reading, origin),
-                new Note.Appeal(),
-                new Note.Invalidate(reading.storage()),
-                new Note.Findings(
+            ChecksumSample reading = new ChecksumSample(any(Storage.values()), random.nextLong(), random.nextLong());
+            Map<TableRef, RowDigest> digests = Map.of(table(), new RowDigest(random.nextInt(1000), random.nextLong()));
+            ChecksumMessage note = any(new ChecksumMessage[] {
+                new ChecksumMessage.Question(reading),
+                new ChecksumMessage.Answer(reading, origin),
+                new ChecksumMessage.Appeal(),
+                new ChecksumMessage.Invalidate(reading.storage()),
+                new ChecksumMessage.Findings(
                         random.nextLong(),
                         name(),
-                        any(Note.Stage.values()),
+                        any(ChecksumMessage.Stage.values()),
                         round,
                         1,
                         origin,
                         origin == null ? null : name(),
-                        tallies),
-                new Note.Verdict(random.nextLong(), some(this::table), any(Note.Scope.values()))
+                        digests),
+                new ChecksumMessage.Verdict(random.nextLong(), some(this::table), any(ChecksumMessage.Scope.values()))
             });
-            check(note, note.encode(), Note::decode);
+            check(note, note.encode(), ChecksumMessage::decode);
         }
     }
 

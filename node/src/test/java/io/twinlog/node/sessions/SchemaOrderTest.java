@@ -14,14 +14,14 @@ import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.wire.Wire;
-import io.twinlog.transactions.admission.Budget;
 import io.twinlog.transactions.admission.ClientConnection;
+import io.twinlog.transactions.admission.HeapBudget;
 import io.twinlog.transactions.commit.Counters;
-import io.twinlog.transactions.commit.Gate;
+import io.twinlog.transactions.commit.Safepoint;
 import io.twinlog.transactions.diskrows.DiskReader;
 import io.twinlog.transactions.diskrows.DiskRows;
-import io.twinlog.transactions.diskrows.Found;
-import io.twinlog.transactions.diskrows.Wanted;
+import io.twinlog.transactions.diskrows.FetchRequest;
+import io.twinlog.transactions.diskrows.FetchResult;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.SchemaChange;
 import io.twinlog.transactions.state.Writes;
@@ -34,15 +34,16 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** A client names an answer's columns by the last schema that it was sent. The test is the loop, and its worker is late. */
-class SchemaOrderTest implements Threads, Clock, Desk {
+class SchemaOrderTest implements Threads, Clock, LoopRequests {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
-    private final Gate gate = new Gate(this, this);
+    private final Safepoint safepoint = new Safepoint(this, this);
 
     @AutoClose
-    private final DiskRows rows = new DiskRows(gate, 1, 1 << 10, 1 << 10);
+    private final DiskRows rows = new DiskRows(safepoint, 1, 1 << 10, 1 << 10);
 
-    private final Budget budget = new Budget(this, EngineSettings.DEFAULT.pendingBytes());
-    private final Workplace place = new Workplace(this, HeapGauge.NONE, this, gate, budget, rows, new Counters());
+    private final HeapBudget budget = new HeapBudget(this, EngineSettings.DEFAULT.pendingBytes());
+    private final WorkerGroup place =
+            new WorkerGroup(this, HeapGauge.NONE, this, safepoint, budget, rows, new Counters());
     private final Worker worker = new Worker(0, place, this);
     private final List<String> heard = new ArrayList<>();
     private ClientConnection connection;
@@ -69,13 +70,14 @@ class SchemaOrderTest implements Threads, Clock, Desk {
         caller.send(new Request.Call(2, 1000, 0, null, read));
 
         connection.send(new Reply.Done(1, 1, 1, new byte[0]));
-        MemoryState memory = new MemoryState(gate, new HistoryId(1, 1), 1, rows);
+        MemoryState memory = new MemoryState(safepoint, new HistoryId(1, 1), 1, rows);
         Schema later = new Schema(2, Schema.FIRST_TABLE_ID, List.of());
-        memory.publish(gate.shut(), 1, new SchemaChange.Whole(later, ""), new Writes(new ByteSource(new byte[0])));
+        memory.publish(
+                safepoint.stopWorkers(), 1, new SchemaChange.Whole(later, ""), new Writes(new ByteSource(new byte[0])));
         announce(2);
-        place.setView(gate.shut(), new View.Following(memory));
+        place.setView(safepoint.stopWorkers(), new TableView.Following(memory));
         worker.onViewChanged();
-        gate.open();
+        safepoint.resumeWorkers();
         for (int pass = 0; pass < 2; pass++) {
             var _ = worker.poll(Integer.MAX_VALUE);
             catchUp();
@@ -123,7 +125,7 @@ class SchemaOrderTest implements Threads, Clock, Desk {
     }
 
     @Override
-    public void fetch(List<Wanted> wanted, DiskReader.Asker asker, Consumer<List<Found>> done) {
+    public void fetch(List<FetchRequest> wanted, DiskReader.Asker asker, Consumer<List<FetchResult>> done) {
         throw new UnsupportedOperationException();
     }
 

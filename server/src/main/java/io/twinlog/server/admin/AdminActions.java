@@ -2,9 +2,9 @@ package io.twinlog.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinlog.cluster.AdminResult;
 import io.twinlog.cluster.ClusterStatus;
 import io.twinlog.cluster.EpochBound;
-import io.twinlog.cluster.OrderResult;
 import io.twinlog.cluster.Seat;
 import io.twinlog.node.AdminHandler;
 import io.twinlog.node.Node;
@@ -108,7 +108,7 @@ public final class AdminActions implements AdminHandler {
             return;
         }
         Consumer<Json.Output> answer = result -> send(connection, sequence, result);
-        Consumer<OrderResult> ordered = result -> {
+        Consumer<AdminResult> ordered = result -> {
             if (result.done()) {
                 answer.accept(Records.json(new Ordered(epoch(), result.message())));
             } else {

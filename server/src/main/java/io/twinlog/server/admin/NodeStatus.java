@@ -8,9 +8,9 @@ import io.twinlog.node.integrity.IntegrityStatus;
 import io.twinlog.node.leader.TimeKeeper;
 import io.twinlog.node.replica.EngineStatus;
 import io.twinlog.server.security.CredentialReader;
-import io.twinlog.transactions.admission.Budget;
+import io.twinlog.transactions.admission.HeapBudget;
 import io.twinlog.transactions.commit.Counters;
-import io.twinlog.transactions.commit.Latencies;
+import io.twinlog.transactions.commit.LatencyHistogram;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -74,7 +74,7 @@ public record NodeStatus(
             long cacheBytes,
             long heapBytes,
             long historyBytes,
-            Map<String, Budget.Use> callers,
+            Map<String, HeapBudget.Use> callers,
             Map<String, Long> rows) {}
 
     public record Counts(int connections, int sessions, int locks, int waiting, long leases, int watches) {}
@@ -95,7 +95,7 @@ public record NodeStatus(
     /** Each count is of the answers under its bound and not under the one before. The last count has no bound. */
     public record Latency(List<Long> boundsMicros, List<Long> counts, long sumMicros) {}
 
-    private static final List<Long> LATENCY_BOUNDS = LongStream.range(0, Latencies.BUCKETS - 1)
+    private static final List<Long> LATENCY_BOUNDS = LongStream.range(0, LatencyHistogram.BUCKETS - 1)
             .mapToObj(bucket -> 1L << bucket)
             .toList();
 
@@ -201,7 +201,7 @@ public record NodeStatus(
                 latency(totals.diskLatency()));
     }
 
-    private static Latency latency(Latencies.Totals totals) {
+    private static Latency latency(LatencyHistogram.Totals totals) {
         return new Latency(LATENCY_BOUNDS, totals.counts(), totals.sumMicros());
     }
 

@@ -9,7 +9,7 @@ import io.twinlog.server.runtime.ServerSettings;
 import io.twinlog.server.runtime.SettingsBuilder;
 import io.twinlog.server.runtime.Teardown;
 import io.twinlog.server.transport.Sockets;
-import io.twinlog.server.warmup.Rehearsal;
+import io.twinlog.server.warmup.StartupWarmup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,12 +46,12 @@ public final class TwinlogServer implements AutoCloseable {
     /** Completes if {@link #start} must return before the node has its address. */
     private final CompletableFuture<Boolean> deferred = new CompletableFuture<>();
 
-    private final Verdict verdict = new Verdict();
+    private final ExitRequest exitRequest = new ExitRequest();
     private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
     /** Its thread starts with the first client, and so outside the node's group: a callback's error halts nothing. */
     private final EventLoopGroup clientThread = Sockets.threads("twinlog-client", 1);
 
-    private final Neighbours neighbours;
+    private final EmbeddedNodes neighbours;
     private final List<Twinlog> clients = new ArrayList<>();
     private final Teardown teardown = new Teardown();
     // Made in advance, since the heap may be full when they are needed.
@@ -63,7 +63,7 @@ public final class TwinlogServer implements AutoCloseable {
 
     private TwinlogServer(ServerSettings settings) {
         this.settings = settings;
-        this.neighbours = new Neighbours(settings.cluster().self().address(), verdict, ended);
+        this.neighbours = new EmbeddedNodes(settings.cluster().self().address(), exitRequest, ended);
     }
 
     /** @param seats the seats to found a cluster with, or to ask for it, as {@code n1=HOST:PORT,...} */
@@ -109,7 +109,7 @@ public final class TwinlogServer implements AutoCloseable {
             if (started.isDone() || deferred.isDone()) {
                 onBug(failure);
             } else {
-                verdict.halt(failure);
+                exitRequest.halt(failure);
             }
         } finally {
             teardown.close(whatIsLeft);
@@ -131,15 +131,15 @@ public final class TwinlogServer implements AutoCloseable {
             neighbours.enter();
             started.complete(server);
             if (!settings.cluster().replica() && settings.cluster().seats().size() > 1) {
-                Thread.ofPlatform().name("twinlog-rehearsal").daemon().start(Rehearsal::warmUp);
+                Thread.ofPlatform().name("twinlog-rehearsal").daemon().start(StartupWarmup::warmUp);
             }
-            if (verdict.awaitWhetherPlanned()) {
+            if (exitRequest.awaitWhetherPlanned()) {
                 closeClients();
-                List<Neighbours> ahead = neighbours.lingeringInOurCluster();
-                waitWhile(server, () -> ahead.stream().anyMatch(Neighbours::waitsForAnOpenNode));
-                server.askToLeave(verdict::noteSpare, neighbours::isOpenHereOrAt);
+                List<EmbeddedNodes> ahead = neighbours.lingeringInOurCluster();
+                waitWhile(server, () -> ahead.stream().anyMatch(EmbeddedNodes::waitsForAnOpenNode));
+                server.askToLeave(exitRequest::noteSpare, neighbours::isOpenHereOrAt);
                 waitWhile(server, () -> true);
-                if (verdict.awaitWhetherPlanned()) {
+                if (exitRequest.awaitWhetherPlanned()) {
                     server.leave();
                 }
             }
@@ -148,13 +148,13 @@ public final class TwinlogServer implements AutoCloseable {
 
     /** Also ends when the node is spare, or is killed. */
     private void waitWhile(Server server, BooleanSupplier condition) {
-        while (condition.getAsBoolean() && verdict.stillWaitsAfter(LINGER_AFTER_MILLIS)) {
+        while (condition.getAsBoolean() && exitRequest.stillWaitsAfter(LINGER_AFTER_MILLIS)) {
             var _ = server.status().thenAccept(this::lingerIfStuck);
         }
     }
 
     private void lingerIfStuck(NodeStatus status) {
-        if (verdict.waits() && neighbours.lingerIfStuck(status.seats())) {
+        if (exitRequest.waits() && neighbours.lingerIfStuck(status.seats())) {
             LOG.warn(
                     "The node {} is closed, but serves on until another seat is started, or the others in this JVM are closed too",
                     status.node());
@@ -172,7 +172,7 @@ public final class TwinlogServer implements AutoCloseable {
     }
 
     private void announceEnd() {
-        Throwable bug = verdict.bug();
+        Throwable bug = exitRequest.bug();
         if (bug != null) {
             started.completeExceptionally(bug);
             ended.completeExceptionally(bug);
@@ -184,7 +184,7 @@ public final class TwinlogServer implements AutoCloseable {
 
     /** A node that has found itself wrong must not vote or answer again. A restart makes it a sound one. */
     private void onBug(Throwable error) {
-        verdict.halt(error);
+        exitRequest.halt(error);
         LOG.error("The node {} stops", settings.cluster().name(), error);
     }
 
@@ -234,8 +234,8 @@ public final class TwinlogServer implements AutoCloseable {
     }
 
     private Server running() {
-        if (verdict.isGiven()) {
-            throw new IllegalStateException("the node has ended", verdict.bug());
+        if (exitRequest.isGiven()) {
+            throw new IllegalStateException("the node has ended", exitRequest.bug());
         }
         return started.join();
     }
@@ -301,6 +301,6 @@ public final class TwinlogServer implements AutoCloseable {
         if (clientThread.next().inEventLoop()) {
             throw new IllegalStateException("a client's callback must not wait for the node to end");
         }
-        verdict.end(planned);
+        exitRequest.end(planned);
     }
 }

@@ -19,8 +19,8 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.server.json.WatchLines;
+import io.twinlog.transactions.admission.MemoryPool;
 import io.twinlog.transactions.admission.Permit;
-import io.twinlog.transactions.admission.Pool;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
@@ -44,14 +44,14 @@ final class AnswerWriter {
             Map.of("content-type", "application/x-ndjson", "cache-control", "no-store", "x-accel-buffering", "no");
 
     private final Channel channel;
-    private final Pool pool;
-    private final Pool.Account account;
+    private final MemoryPool pool;
+    private final MemoryPool.Account account;
     private final Permit.Place beside;
-    private final Function<Failure, Answer.Whole> refusals;
+    private final Function<Failure, HttpAnswer.Whole> refusals;
     private int unfinishedWrites;
     private long bytesWritten;
 
-    AnswerWriter(Channel channel, Pool pool, Function<Failure, Answer.Whole> refusals) {
+    AnswerWriter(Channel channel, MemoryPool pool, Function<Failure, HttpAnswer.Whole> refusals) {
         this.channel = channel;
         this.pool = pool;
         this.account = pool.newAccount();
@@ -68,9 +68,9 @@ final class AnswerWriter {
     }
 
     /** @param next runs on the connection's thread once the answer has left, unless the connection is then closed */
-    void send(HttpRequest request, Answer.Whole answer, boolean keepAlive, Runnable next) {
-        ByteBuf content = Pieces.ifShort(answer.body(), channel.alloc());
-        long bytes = content != null ? content.readableBytes() : answer.heldBytes() + Pieces.BYTES + WRITER_BYTES;
+    void send(HttpRequest request, HttpAnswer.Whole answer, boolean keepAlive, Runnable next) {
+        ByteBuf content = BodyChunks.ifShort(answer.body(), channel.alloc());
+        long bytes = content != null ? content.readableBytes() : answer.heldBytes() + BodyChunks.BYTES + WRITER_BYTES;
         if (!hasRoom(answer, bytes) && !takeRoomBeside(bytes)) {
             if (content != null) {
                 content.release();
@@ -84,7 +84,7 @@ final class AnswerWriter {
     }
 
     /** A write has committed by now, so its answer may overdraw the pool. An error is never long. */
-    private boolean hasRoom(Answer.Whole answer, long bytes) {
+    private boolean hasRoom(HttpAnswer.Whole answer, long bytes) {
         return answer.status() != 200
                 || bytes <= pool.grainBytes()
                 || account.hasRoomFor(bytes)
@@ -100,7 +100,7 @@ final class AnswerWriter {
         return taken;
     }
 
-    private static Failure noRoomFor(Answer.Whole answer) {
+    private static Failure noRoomFor(HttpAnswer.Whole answer) {
         return answer.wrote() == null
                 ? ErrorCode.OVERLOADED.failure("this node has no room for another large answer")
                 : ErrorCode.UNKNOWN_OUTCOME.failure(
@@ -108,7 +108,7 @@ final class AnswerWriter {
     }
 
     private void sendShort(
-            HttpRequest request, Answer.Whole answer, ByteBuf content, boolean keepAlive, Runnable next) {
+            HttpRequest request, HttpAnswer.Whole answer, ByteBuf content, boolean keepAlive, Runnable next) {
         int length = content.readableBytes();
         HttpResponse response =
                 new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(answer.status()), content);
@@ -120,7 +120,7 @@ final class AnswerWriter {
         write(response, length, written -> end(written.isSuccess() && keepAlive, next));
     }
 
-    private void sendLong(HttpRequest request, Answer.Whole answer, long bytes, boolean keepAlive, Runnable next) {
+    private void sendLong(HttpRequest request, HttpAnswer.Whole answer, long bytes, boolean keepAlive, Runnable next) {
         boolean reusable = keepAlive && takesChunks(request);
         HttpResponse head = headOfPieces(request, answer.status(), answer.headers(), reusable);
         if (request.method().equals(HttpMethod.HEAD)) {
@@ -162,13 +162,13 @@ final class AnswerWriter {
     }
 
     private interface Body {
-        void writeTo(Pieces pieces) throws IOException, InterruptedException;
+        void writeTo(BodyChunks pieces) throws IOException, InterruptedException;
     }
 
     /** Blocks until all is written. Returns false if the reader has gone. */
     private boolean writePieces(HttpResponse head, Body body) {
-        try (Pieces pieces =
-                new Pieces(channel.alloc(), piece -> await(new DefaultHttpContent(piece), piece.readableBytes()))) {
+        try (BodyChunks pieces =
+                new BodyChunks(channel.alloc(), piece -> await(new DefaultHttpContent(piece), piece.readableBytes()))) {
             await(head, 0);
             body.writeTo(pieces);
             pieces.send();
@@ -182,7 +182,7 @@ final class AnswerWriter {
         return false;
     }
 
-    /** A reader that has stopped is cut off by the connection's idle timeout, or sooner by {@link Hoarders}. */
+    /** A reader that has stopped is cut off by the connection's idle timeout, or sooner by {@link StalledConnections}. */
     private void await(HttpObject part, int bytes) throws IOException {
         var sent = channel.newPromise();
         channel.eventLoop()

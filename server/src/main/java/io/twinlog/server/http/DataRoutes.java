@@ -8,10 +8,10 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.json.Json;
+import io.twinlog.server.json.JsonTransactions;
 import io.twinlog.server.json.ResultWriter;
 import io.twinlog.server.json.SchemaJson;
 import io.twinlog.server.json.Templates;
-import io.twinlog.server.json.Transactions;
 import io.twinlog.server.json.WatchLines;
 import java.time.Duration;
 import java.util.List;
@@ -52,7 +52,7 @@ final class DataRoutes {
         router.add(
                 "POST",
                 "/v1/leases/{lease}/renew",
-                call -> renewLease(client(call), call).thenApply(Answer::json));
+                call -> renewLease(client(call), call).thenApply(HttpAnswer::json));
         add(
                 router,
                 "DELETE",
@@ -66,28 +66,28 @@ final class DataRoutes {
             Twinlog client = client(call);
             Function<Twinlog, KeyedCall> keyed = call.keyed();
             if (keyed == null) {
-                return write.start(client, call).thenApply(Answer::json);
+                return write.start(client, call).thenApply(HttpAnswer::json);
             }
             return keyed.apply(client)
                     .callAsync(patient -> write.start(patient, call).thenApply(Json::text))
-                    .thenApply(text -> Answer.json(out -> out.writeRawValue(text.strip())));
+                    .thenApply(text -> HttpAnswer.json(out -> out.writeRawValue(text.strip())));
         });
     }
 
-    private CompletableFuture<Answer> transact(HttpCall call) {
+    private CompletableFuture<HttpAnswer> transact(HttpCall call) {
         Caller caller = call.caller();
-        return new Transactions(
+        return new JsonTransactions(
                         caller.untimedClient(), templates, call.content().parser(), caller.deadline(), call.keyed())
                 .run(call.content().body())
-                .thenApply(Answer::of);
+                .thenApply(HttpAnswer::of);
     }
 
     /** It describes the schema that all callers share, which the read has brought up to date. */
-    private CompletableFuture<Answer> describe(HttpCall call, Function<Schema, Json.Output> fields) {
+    private CompletableFuture<HttpAnswer> describe(HttpCall call, Function<Schema, Json.Output> fields) {
         Twinlog client = client(call);
         return client.tables()
                 .schemaAsync()
-                .thenApply(_ -> Answer.json(ResultWriter.answer(
+                .thenApply(_ -> HttpAnswer.json(ResultWriter.answer(
                         client.epoch(), fields.apply(client.tables().lastKnownSchema()))));
     }
 
@@ -118,7 +118,7 @@ final class DataRoutes {
         return db.leases().renewAsync(lease).thenApply(ttl -> ResultWriter.lease(lease, ttl));
     }
 
-    private CompletableFuture<Answer> watch(HttpCall call) {
+    private CompletableFuture<HttpAnswer> watch(HttpCall call) {
         Twinlog client = client(call);
         String table = call.parameter("table");
         String prefix = call.parameter("prefix");
@@ -131,7 +131,7 @@ final class DataRoutes {
                         table,
                         prefix == null ? null : Json.parse(prefix),
                         after == null ? null : Version.parse(after))
-                .thenApply(Answer.Lines::new);
+                .thenApply(HttpAnswer.Lines::new);
     }
 
     private static LeaseId lease(HttpCall call) {

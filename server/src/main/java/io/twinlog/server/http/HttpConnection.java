@@ -35,12 +35,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
 
     private final Channel channel;
     private final Parts parts;
-    private final Dispatcher dispatcher;
+    private final RequestDispatcher dispatcher;
     private final Gateways gateways;
     private Stage stage = Stage.READING;
     private boolean inputEnded;
 
-    HttpConnection(Channel channel, Parts parts, Dispatcher dispatcher, Gateways gateways) {
+    HttpConnection(Channel channel, Parts parts, RequestDispatcher dispatcher, Gateways gateways) {
         this.channel = channel;
         this.parts = parts;
         this.dispatcher = dispatcher;
@@ -67,7 +67,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
         }
         stage = Stage.RUNNING;
         Caller caller = new Caller(gateways, request.head(), request.arrivedNanos(), channel::isActive);
-        CompletableFuture<Answer> coming = dispatcher.dispatch(request, caller);
+        CompletableFuture<HttpAnswer> coming = dispatcher.dispatch(request, caller);
         HttpRequest head = request.head();
         var _ = coming.thenAccept(answer -> {
             if (channel.eventLoop().inEventLoop()) {
@@ -78,22 +78,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
         });
     }
 
-    private void finish(HttpRequest head, Answer answer, Caller caller) {
+    private void finish(HttpRequest head, HttpAnswer answer, Caller caller) {
         parts.room.release();
         answer(head, answer, true, caller::leave);
     }
 
-    private void answer(HttpRequest head, Answer answer, boolean reusable, Runnable onEnded) {
+    private void answer(HttpRequest head, HttpAnswer answer, boolean reusable, Runnable onEnded) {
         try {
             switch (answer) {
-                case Answer.Whole whole -> {
+                case HttpAnswer.Whole whole -> {
                     stage = Stage.ANSWERING;
                     onEnded.run();
                     boolean keepAlive =
                             reusable && HttpUtil.isKeepAlive(head) && !dispatcher.drain.closesAfter(head.uri());
                     parts.writer.send(head, whole, keepAlive, this::readNext);
                 }
-                case Answer.Lines lines -> {
+                case HttpAnswer.Lines lines -> {
                     stage = Stage.WATCHING;
                     channel.closeFuture().addListener(_ -> onEnded.run());
                     parts.writer.stream(head, lines.source().servedUntil(dispatcher::isStopping));

@@ -14,12 +14,12 @@ import io.twinlog.client.internal.Catalog;
 import io.twinlog.client.internal.Holdings;
 import io.twinlog.ports.Authenticator;
 import io.twinlog.server.OpenFileBudget;
-import io.twinlog.server.clients.WatchRoom;
+import io.twinlog.server.clients.WatchQuota;
 import io.twinlog.server.transport.AcceptLimit;
 import io.twinlog.server.transport.KeptBuffers;
 import io.twinlog.server.transport.ListenAddress;
 import io.twinlog.server.transport.Sockets;
-import io.twinlog.transactions.admission.Budget;
+import io.twinlog.transactions.admission.HeapBudget;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -44,23 +44,23 @@ public final class HttpServer implements AutoCloseable {
 
     private final NodeHandle node;
     private final LargeBodies largeBodies;
-    private final Dispatcher dispatcher;
+    private final RequestDispatcher dispatcher;
     private final EventLoopGroup threads = Sockets.threads("http", THREADS);
     private final Map<EventExecutor, HttpThread> byThread = new HashMap<>();
     private final ChannelFuture listening;
 
     private HttpServer(InetSocketAddress address, NodeHandle node) {
         this.node = node;
-        Budget budget = node.workplace().budget;
+        HeapBudget budget = node.workerGroup().budget;
         largeBodies = new LargeBodies(budget.largeRun());
-        dispatcher = new Dispatcher(node, largeBodies);
+        dispatcher = new RequestDispatcher(node, largeBodies);
         OpenFileBudget files = OpenFileBudget.ofThisProcess();
-        ConnectionPlaces places = new ConnectionPlaces(files.httpConnections(), node.workplace()::sessionCount);
+        ConnectionLimit places = new ConnectionLimit(files.httpConnections(), node.workerGroup()::sessionCount);
         var _ = threads.scheduleWithFixedDelay(places::trim, 1, 1, TimeUnit.SECONDS);
         BrowserGuard guard = new BrowserGuard(address, node.authenticator() != Authenticator.OPEN);
         HttpThread.Shared shared = new HttpThread.Shared(budget.http(), guard, places, dispatcher);
         Holdings holdings = new Holdings(
-                new Catalog(DROPPED_COLUMNS), new WatchRoom(budget.http().results()));
+                new Catalog(DROPPED_COLUMNS), new WatchQuota(budget.http().results()));
         // A client has one socket, to the lock manager, and needs more only while it looks for the next.
         int clients = Math.max(1, Math.min(MOST_CLIENTS, files.ownClientSockets() / 2) / THREADS);
         for (EventExecutor each : threads) {

@@ -8,35 +8,35 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.Future;
 import io.twinlog.server.transport.ReadSizes;
 import io.twinlog.transactions.admission.Allowance;
-import io.twinlog.transactions.admission.Budget;
+import io.twinlog.transactions.admission.HeapBudget;
 import java.util.concurrent.TimeUnit;
 
 /** One thread's connections and clients. A request is read, sent to the cluster and answered on that one thread. */
 final class HttpThread {
     /** What all of a node's HTTP threads share. */
-    record Shared(Budget.Http budget, BrowserGuard guard, ConnectionPlaces places, Dispatcher dispatcher) {}
+    record Shared(HeapBudget.Http budget, BrowserGuard guard, ConnectionLimit places, RequestDispatcher dispatcher) {}
 
     private final EventLoop thread;
     private final Shared shared;
     private final Gateways gateways;
-    private final Hoarders hoarders;
+    private final StalledConnections stalled;
 
     HttpThread(EventLoop thread, Shared shared, Gateways gateways) {
         this.thread = thread;
         this.shared = shared;
         this.gateways = gateways;
-        this.hoarders = new Hoarders(shared.budget);
+        this.stalled = new StalledConnections(shared.budget);
         var _ = thread.scheduleWithFixedDelay(
-                this::tidy, Hoarders.LOOK_MILLIS, Hoarders.LOOK_MILLIS, TimeUnit.MILLISECONDS);
+                this::tidy, StalledConnections.LOOK_MILLIS, StalledConnections.LOOK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void tidy() {
-        hoarders.look();
+        stalled.look();
         gateways.closeIdle();
     }
 
     void serve(Channel channel) {
-        Budget.Http budget = shared.budget;
+        HeapBudget.Http budget = shared.budget;
         HalfClose halfClose = new HalfClose();
         RequestDecoder decoder = new RequestDecoder(budget.bodies());
         ReadSizes sizes = new ReadSizes();
@@ -49,7 +49,7 @@ final class HttpThread {
         channel.pipeline()
                 .addLast(halfClose, decoder, new HttpResponseEncoder(), shared.places.watcherOf(channel), collector)
                 .addLast(new HttpConnection(channel, parts, shared.dispatcher, gateways));
-        hoarders.add(channel, decoder, collector, writer);
+        stalled.add(channel, decoder, collector, writer);
     }
 
     private void checkHead(HttpRequest head) {

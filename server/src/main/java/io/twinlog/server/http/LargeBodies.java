@@ -1,6 +1,6 @@
 package io.twinlog.server.http;
 
-import io.twinlog.transactions.admission.Line;
+import io.twinlog.transactions.admission.AdmissionQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -14,11 +14,11 @@ import java.util.concurrent.locks.LockSupport;
 final class LargeBodies implements AutoCloseable {
     private static final int SMALL_BYTES = 64 << 10;
 
-    private final Line.Caller line;
+    private final AdmissionQueue.Caller line;
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("http-parser").daemon().factory());
 
-    LargeBodies(Line largeRun) {
+    LargeBodies(AdmissionQueue largeRun) {
         this.line = largeRun.newCaller();
     }
 
@@ -27,7 +27,7 @@ final class LargeBodies implements AutoCloseable {
     }
 
     private void runInTurn(Runnable task) {
-        Line.Pass pass = line.join(1, Long.MAX_VALUE, () -> {});
+        AdmissionQueue.Pass pass = line.join(1, Long.MAX_VALUE, () -> {});
         try {
             while (!pass.isAdmitted() && !thread.isShutdown()) {
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));

@@ -2,7 +2,7 @@ package io.twinlog.server.http;
 
 import io.netty.handler.ssl.SslContext;
 import io.twinlog.node.Node;
-import io.twinlog.node.sessions.Workplace;
+import io.twinlog.node.sessions.WorkerGroup;
 import io.twinlog.ports.Authenticator;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.clients.OwnClients;
@@ -28,7 +28,7 @@ public interface NodeHandle {
     Authenticator authenticator();
 
     /** The node's budget, counters and epoch. */
-    Workplace workplace();
+    WorkerGroup workerGroup();
 
     OwnClients clients();
 }

@@ -37,16 +37,16 @@ final class OperatorRoutes {
     private final Drain drain;
     private final Supplier<List<MetricSnapshot>> httpMetrics;
     private final SharedReport<NodeStatus> status;
-    private final SharedReport<Answer> statusAnswer;
-    private final SharedReport<Answer> allMetrics;
-    private final SharedReport<Answer> publicMetrics;
+    private final SharedReport<HttpAnswer> statusAnswer;
+    private final SharedReport<HttpAnswer> allMetrics;
+    private final SharedReport<HttpAnswer> publicMetrics;
 
     OperatorRoutes(NodeHandle node, Drain drain, Supplier<List<MetricSnapshot>> httpMetrics) {
         this.node = node;
         this.drain = drain;
         this.httpMetrics = httpMetrics;
         status = new SharedReport<>(() -> node.status().orTimeout(Gateways.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
-        statusAnswer = written(Answer.JSON_HEADERS, (own, out) -> Json.writeLine(Records.json(own), out));
+        statusAnswer = written(HttpAnswer.JSON_HEADERS, (own, out) -> Json.writeLine(Records.json(own), out));
         allMetrics = written(METRICS_HEADERS, (own, out) -> writeMetrics(own, _ -> true, out));
         publicMetrics = written(METRICS_HEADERS, (own, out) -> writeMetrics(own, PUBLIC_METRICS::contains, out));
     }
@@ -66,7 +66,8 @@ final class OperatorRoutes {
         router.add("POST", "/v1/seats/lost", call -> order(call, operator(call)::declareLost));
     }
 
-    private static <T> CompletableFuture<Answer> order(HttpCall call, Function<String, CompletableFuture<T>> order) {
+    private static <T> CompletableFuture<HttpAnswer> order(
+            HttpCall call, Function<String, CompletableFuture<T>> order) {
         return json(call.withJson(json -> order.apply(json.node().toString())));
     }
 
@@ -74,40 +75,40 @@ final class OperatorRoutes {
         return new Operator(call.caller().client());
     }
 
-    private static CompletableFuture<Answer> authenticated(HttpCall call, SharedReport<Answer> report) {
+    private static CompletableFuture<HttpAnswer> authenticated(HttpCall call, SharedReport<HttpAnswer> report) {
         call.caller().authenticate();
         return report.get();
     }
 
     /** With a thousand tables, writing the status out costs more than making it. */
-    private SharedReport<Answer> written(Map<String, String> headers, BiConsumer<NodeStatus, OutputStream> writer) {
+    private SharedReport<HttpAnswer> written(Map<String, String> headers, BiConsumer<NodeStatus, OutputStream> writer) {
         return new SharedReport<>(() -> status.get().thenApplyAsync(own -> {
             ByteArrayOutputStream out = new ByteArrayOutputStream();
             writer.accept(own, out);
             byte[] content = out.toByteArray();
-            return new Answer.Whole(200, headers, Answer.bodyOf(content), content.length, null);
+            return new HttpAnswer.Whole(200, headers, HttpAnswer.bodyOf(content), content.length, null);
         }));
     }
 
     /** It goes through the loop, since a node whose loop is stuck does no work. It asks nothing of disks or other nodes. */
-    private CompletableFuture<Answer> live() {
+    private CompletableFuture<HttpAnswer> live() {
         return node.onLoop(running -> running.engine().epoch())
                 .orTimeout(LIVE_SECONDS, TimeUnit.SECONDS)
-                .thenApplyAsync(
-                        epoch -> Answer.json(ResultWriter.answer(epoch, out -> out.writeBooleanField("live", true))));
+                .thenApplyAsync(epoch ->
+                        HttpAnswer.json(ResultWriter.answer(epoch, out -> out.writeBooleanField("live", true))));
     }
 
-    private Answer ready(NodeStatus status) {
+    private HttpAnswer ready(NodeStatus status) {
         if (!status.ready() || drain.hasBegun()) {
             String why = status.ready() ? "this node is stopping" : status.waitingFor();
             // "Not ready" is the true answer to this request, so it is returned and not counted as a failure.
-            return Answer.json(503, new Problem(status.epoch(), ErrorCode.UNAVAILABLE, why).json());
+            return HttpAnswer.json(503, new Problem(status.epoch(), ErrorCode.UNAVAILABLE, why).json());
         }
-        return Answer.json(ResultWriter.answer(status.epoch(), out -> out.writeBooleanField("ready", true)));
+        return HttpAnswer.json(ResultWriter.answer(status.epoch(), out -> out.writeBooleanField("ready", true)));
     }
 
     /** A node that cannot judge a token yet gives only what {@code /v1/ready} tells anyone, so that an alert can name whom it awaits. */
-    private CompletableFuture<Answer> metrics(HttpCall call) {
+    private CompletableFuture<HttpAnswer> metrics(HttpCall call) {
         try {
             return authenticated(call, allMetrics);
         } catch (Failure failure) {
@@ -129,7 +130,7 @@ final class OperatorRoutes {
         }
     }
 
-    private static <T> CompletableFuture<Answer> json(CompletableFuture<T> coming) {
-        return coming.thenApplyAsync(value -> Answer.json(Records.json(value)));
+    private static <T> CompletableFuture<HttpAnswer> json(CompletableFuture<T> coming) {
+        return coming.thenApplyAsync(value -> HttpAnswer.json(Records.json(value)));
     }
 }

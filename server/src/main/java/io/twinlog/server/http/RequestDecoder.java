@@ -7,7 +7,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.twinlog.transactions.admission.Pool;
+import io.twinlog.transactions.admission.MemoryPool;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +24,8 @@ final class RequestDecoder extends HttpRequestDecoder {
     /** A short header line takes many times its length once it is parsed. */
     private static final int HEADER_LINE_BYTES = 128;
 
-    private final Pool pool;
-    private final Pool.Account account;
+    private final MemoryPool pool;
+    private final MemoryPool.Account account;
     private @Nullable ChannelHandlerContext context;
     private boolean paused;
     private boolean inputEnded;
@@ -37,7 +37,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     private long readAtNanos;
     private long bytesRead;
 
-    RequestDecoder(Pool pool) {
+    RequestDecoder(MemoryPool pool) {
         super(new HttpDecoderConfig()
                 .setMaxInitialLineLength(HEAD_BYTES)
                 .setMaxHeaderSize(HEAD_BYTES)

@@ -16,7 +16,7 @@ final class Router {
             String method,
             List<String> pattern,
             List<String> parameters,
-            Function<HttpCall, CompletableFuture<Answer>> handler) {
+            Function<HttpCall, CompletableFuture<HttpAnswer>> handler) {
 
         /** The variable parts of the path, or null if it is not this route's. */
         @Nullable
@@ -59,7 +59,11 @@ final class Router {
 
     private final List<Route> routes = new ArrayList<>();
 
-    void add(String method, String path, Function<HttpCall, CompletableFuture<Answer>> handler, String... parameters) {
+    void add(
+            String method,
+            String path,
+            Function<HttpCall, CompletableFuture<HttpAnswer>> handler,
+            String... parameters) {
         routes.add(new Route(method, List.of(path.split("/", -1)), List.of(parameters), handler));
     }
 

@@ -24,7 +24,7 @@ final class StaticFiles {
 
     private static void add(Router router, String path, String resource, String type) {
         try (InputStream in = Objects.requireNonNull(StaticFiles.class.getResourceAsStream(resource), resource)) {
-            Answer file = Answer.bytes(type + "; charset=utf-8", in.readAllBytes())
+            HttpAnswer file = HttpAnswer.bytes(type + "; charset=utf-8", in.readAllBytes())
                     .withHeader("content-security-policy", POLICY);
             router.add("GET", path, _ -> CompletableFuture.completedFuture(file));
         } catch (IOException e) {

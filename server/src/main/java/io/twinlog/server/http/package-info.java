@@ -1,6 +1,6 @@
 /**
  * HTTP on every node. A request passes {@link RequestDecoder}, {@link RequestCollector}, {@link HttpConnection} and
- * {@link Dispatcher} to its route, which makes a call of the Java client on the same thread. {@link AnswerWriter}
+ * {@link RequestDispatcher} to its route, which makes a call of the Java client on the same thread. {@link AnswerWriter}
  * sends the answer.
  */
 @NullMarked

@@ -57,7 +57,9 @@ record TransactionRequest(Terms terms, Prepared program, Arguments arguments, Ma
             Input timeoutMs = request.allowOnly(FIELDS).optional("timeoutMs");
             Input read = request.optional("read");
             return new Terms(
-                    timeoutMs == null ? null : Duration.ofMillis(timeoutMs.integer(1, Transactions.LONGEST_TIMEOUT_MS)),
+                    timeoutMs == null
+                            ? null
+                            : Duration.ofMillis(timeoutMs.integer(1, JsonTransactions.LONGEST_TIMEOUT_MS)),
                     request.optional("epoch", given -> given.integer(1, Long.MAX_VALUE), 0L),
                     read == null ? null : read.choice(List.of(Read.values())));
         }

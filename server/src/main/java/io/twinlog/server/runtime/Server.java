@@ -6,7 +6,7 @@ import io.twinlog.cluster.Seat;
 import io.twinlog.node.Node;
 import io.twinlog.node.NodeSettings;
 import io.twinlog.node.leader.EngineSettings;
-import io.twinlog.node.sessions.Workplace;
+import io.twinlog.node.sessions.WorkerGroup;
 import io.twinlog.ports.Authenticator;
 import io.twinlog.ports.Clock;
 import io.twinlog.ports.Ports;
@@ -28,7 +28,7 @@ import io.twinlog.server.transport.SeatLinks;
 import io.twinlog.server.transport.SeatPort;
 import io.twinlog.server.transport.TcpPeerNetwork;
 import io.twinlog.server.transport.WorkerThreads;
-import io.twinlog.server.warmup.Understudy;
+import io.twinlog.server.warmup.SuccessorWarmup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -131,13 +131,13 @@ public final class Server implements NodeHandle, AutoCloseable {
         workers.assignTo(node.workers());
         int sockets = OpenFileBudget.ofThisProcess().ownClientSockets();
         SeatLinks otherNodes =
-                own(new SeatLinks(settings.tls(), sockets, workplace().budget.http()));
+                own(new SeatLinks(settings.tls(), sockets, workerGroup().budget.http()));
         clients = new OwnClients(settings.cluster(), node.workers(), authenticator, otherNodes);
         port = own(new SeatPort(loop, peers, workers, guard, new KnownNodes(node.cluster(), clients)));
         port.listen(settings.listen());
         workers.start(peers.flushingAfter(node::poll));
         own(security).start(new SecurityWatch.Hooks(this, peers::probe, credentials::replaceRoot, onBug));
-        own(new Understudy(node, loop, SystemClock::new));
+        own(new SuccessorWarmup(node, loop, SystemClock::new));
         own(this::stopWorking);
     }
 
@@ -269,7 +269,7 @@ public final class Server implements NodeHandle, AutoCloseable {
     }
 
     @Override
-    public Workplace workplace() {
+    public WorkerGroup workerGroup() {
         return node.workers().getFirst().place();
     }
 

@@ -26,14 +26,14 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
     private static final long LAST_WORDS_SECONDS = 2;
 
     private final Channel channel;
-    private final Post post;
+    private final WorkerSlot post;
 
     /** What was read before the move. */
     private final List<ByteBuf> early = new ArrayList<>(1);
 
     private @Nullable Session session;
 
-    ClientChannel(Channel channel, Post post) {
+    ClientChannel(Channel channel, WorkerSlot post) {
         this.channel = channel;
         this.post = post;
     }

@@ -10,7 +10,7 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.security.Tls;
 import io.twinlog.transactions.admission.Allowance;
-import io.twinlog.transactions.admission.Budget;
+import io.twinlog.transactions.admission.HeapBudget;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +22,9 @@ public final class SeatLinks implements AutoCloseable {
 
     private final Dialer dialer;
     private final Semaphore sockets;
-    private final Budget.Http budget;
+    private final HeapBudget.Http budget;
 
-    public SeatLinks(@Nullable Tls tls, int mostSockets, Budget.Http budget) {
+    public SeatLinks(@Nullable Tls tls, int mostSockets, HeapBudget.Http budget) {
         this.dialer = new Dialer(tls);
         this.sockets = new Semaphore(mostSockets);
         this.budget = budget;

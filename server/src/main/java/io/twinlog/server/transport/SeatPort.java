@@ -37,26 +37,26 @@ public final class SeatPort implements AutoCloseable {
     private final TcpPeerNetwork peers;
     private final WorkerThreads workers;
     private final Guard guard;
-    private final Detours detours;
+    private final ConnectionProxy proxy;
     /** They accept connections and do TLS handshakes, which would hold up a worker for milliseconds. */
     private final EventLoopGroup acceptors = Sockets.threads("acceptor", ACCEPTORS);
 
     private final CloseOnError errors = new CloseOnError();
     private final AtomicInteger clientCount = new AtomicInteger();
     private final int strangerPlaces = OpenFileBudget.ofThisProcess().strangers();
-    private final Strangers strangers;
+    private final UnidentifiedConnections strangers;
     /** Empty without TLS. */
     private final Map<EventExecutor, Handshakes> handshakes = new HashMap<>();
 
     private @Nullable Channel listener;
 
     public SeatPort(Loop loop, TcpPeerNetwork peers, WorkerThreads workers, Guard guard, Destinations destinations) {
-        this.detours = new Detours(guard.tls(), loop, destinations);
+        this.proxy = new ConnectionProxy(guard.tls(), loop, destinations);
         this.loop = loop;
         this.peers = peers;
         this.workers = workers;
         this.guard = guard;
-        strangers = new Strangers(strangerPlaces, () -> guard.maxClients() - clientCount.get());
+        strangers = new UnidentifiedConnections(strangerPlaces, () -> guard.maxClients() - clientCount.get());
         Tls tls = guard.tls();
         if (tls != null) {
             acceptors.forEach(thread -> handshakes.put(thread, new Handshakes(thread, tls, ACCEPTORS)));
@@ -92,7 +92,7 @@ public final class SeatPort implements AutoCloseable {
     }
 
     private void accept(Channel channel) {
-        Strangers.Stranger stranger = strangers.add(channel);
+        UnidentifiedConnections.Stranger stranger = strangers.add(channel);
         Runnable settled = stranger::release;
         Handshakes ofThread = handshakes.get(channel.eventLoop());
         if (ofThread != null) {
@@ -131,7 +131,7 @@ public final class SeatPort implements AutoCloseable {
             }
             if (magic == Wire.DETOUR_MAGIC || magic == Wire.RELAY_MAGIC) {
                 Channel client = context.channel();
-                context.pipeline().replace(this, null, detours.newReader(magic, client, counting(client, 2), sizes));
+                context.pipeline().replace(this, null, proxy.newReader(magic, client, counting(client, 2), sizes));
                 return;
             }
             sizes.follow(() -> NODE_READ_BYTES);
@@ -176,6 +176,6 @@ public final class SeatPort implements AutoCloseable {
             listener = null;
         }
         Sockets.stop(acceptors);
-        detours.close();
+        proxy.close();
     }
 }

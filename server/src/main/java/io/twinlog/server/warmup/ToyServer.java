@@ -26,7 +26,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A node of the {@link Drill}, with real threads and sockets and no disk. Only those who know its token get in. */
+/** A node of the {@link WarmupLoad}, with real threads and sockets and no disk. Only those who know its token get in. */
 final class ToyServer implements AutoCloseable {
     private static final int MOST_WORKERS = 3;
     private static final int MOST_CLIENTS = 64;
@@ -71,7 +71,7 @@ final class ToyServer implements AutoCloseable {
                 .with(ClusterSettings.Links.DEFAULT.withDelivery(name))
                 .with(ClusterSettings.Sizes.DEFAULT.withWindowBytes(WINDOW_BYTES));
         Ports ports = new Ports(clock, new SplittableRandom(), peers, new ScratchStore(loop), new ScratchStore(loop));
-        Node made = new Node(new NodeSettings(cluster, Stage.BUDGETS), ports, threads);
+        Node made = new Node(new NodeSettings(cluster, WarmupCluster.BUDGETS), ports, threads);
         node = made;
         peers.deliverTo(made.peers());
         threads.assignTo(made.workers());

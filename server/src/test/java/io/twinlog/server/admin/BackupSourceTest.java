@@ -10,8 +10,8 @@ import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
 import io.twinlog.server.storage.RocksStore;
 import io.twinlog.server.storage.StoreKind;
-import io.twinlog.transactions.admission.Binding;
 import io.twinlog.transactions.admission.ClientConnection;
+import io.twinlog.transactions.admission.SessionBinding;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -239,7 +239,7 @@ class BackupSourceTest implements ClientConnection {
     public void close() {}
 
     @Override
-    public void bind(Binding binding, Reply.Attached answer) {
+    public void bind(SessionBinding binding, Reply.Attached answer) {
         throw new UnsupportedOperationException();
     }
 }

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
 import io.twinlog.server.json.Json;
-import io.twinlog.server.json.Transactions;
+import io.twinlog.server.json.JsonTransactions;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,7 +41,7 @@ class HeldAnswersTest {
                     ("{\"steps\": [" + String.join(",", Collections.nCopies(9000, get)) + "]}").getBytes(UTF_8);
             List<Json.Output> answers = new ArrayList<>();
             for (int i = 0; i < 30; i++) {
-                answers.add(new Transactions(db, null).run(request).join().json());
+                answers.add(new JsonTransactions(db, null).run(request).join().json());
             }
 
             long holding = liveBytes();

@@ -10,8 +10,8 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.twinlog.bugs.KnownBug;
 import io.twinlog.protocol.Version;
+import io.twinlog.transactions.admission.MemoryPool;
 import io.twinlog.transactions.admission.Permit;
-import io.twinlog.transactions.admission.Pool;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -19,8 +19,8 @@ class AnswerWriterTest {
     private static final int POOL_BYTES = 1 << 20;
     private static final String RESULTS = "r".repeat(2000);
 
-    private final Pool pool = new Pool(POOL_BYTES);
-    private final Pool.Account slowReaders = pool.newAccount();
+    private final MemoryPool pool = new MemoryPool(POOL_BYTES);
+    private final MemoryPool.Account slowReaders = pool.newAccount();
 
     @Test
     void modestReadsAreAnsweredInTurnWhileSlowReadersHoldThePool() {
@@ -76,8 +76,8 @@ class AnswerWriterTest {
         return body;
     }
 
-    private static Answer.Whole answer(int status, String text, @Nullable Version wrote) {
-        Answer.Whole plain = Answer.bytes("text/plain", text.getBytes(UTF_8));
-        return new Answer.Whole(status, plain.headers(), plain.body(), 0, wrote);
+    private static HttpAnswer.Whole answer(int status, String text, @Nullable Version wrote) {
+        HttpAnswer.Whole plain = HttpAnswer.bytes("text/plain", text.getBytes(UTF_8));
+        return new HttpAnswer.Whole(status, plain.headers(), plain.body(), 0, wrote);
     }
 }

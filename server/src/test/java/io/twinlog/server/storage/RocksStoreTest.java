@@ -51,11 +51,11 @@ class RocksStoreTest {
 
     @Test
     void writesThatWaitShareOneFlushAndFinishInOrder() throws IOException {
-        Semaphore gate = new Semaphore(0);
+        Semaphore safepoint = new Semaphore(0);
         AtomicInteger flushes = new AtomicInteger();
         Runnable slow = () -> {
             if (Thread.currentThread().getName().startsWith("log-writer")) {
-                gate.acquireUninterruptibly();
+                safepoint.acquireUninterruptibly();
                 flushes.incrementAndGet();
             }
         };
@@ -65,7 +65,7 @@ class RocksStoreTest {
                     .forEach(i -> disk.store.write(
                             new WriteBatch().put(bytes("k"), bytes("" + i)), true, () -> finished.add(i)));
             assertThat(disk.get("k")).as("reads pass a writer that hangs").isEmpty();
-            gate.release(501);
+            safepoint.release(501);
             disk.runUntil(() -> finished.size() == 500);
             assertThat(finished).isSorted();
             assertThat(flushes).as("the opening and one flush").hasValue(2);

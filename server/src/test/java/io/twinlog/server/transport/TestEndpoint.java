@@ -3,10 +3,10 @@ package io.twinlog.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.node.leader.EngineSettings;
-import io.twinlog.node.sessions.Desk;
 import io.twinlog.node.sessions.HandedCall;
+import io.twinlog.node.sessions.LoopRequests;
 import io.twinlog.node.sessions.Worker;
-import io.twinlog.node.sessions.Workplace;
+import io.twinlog.node.sessions.WorkerGroup;
 import io.twinlog.ports.Authenticator;
 import io.twinlog.ports.Clock;
 import io.twinlog.ports.HeapGauge;
@@ -18,15 +18,15 @@ import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.runtime.SystemClock;
-import io.twinlog.transactions.admission.Binding;
-import io.twinlog.transactions.admission.Budget;
 import io.twinlog.transactions.admission.ClientConnection;
+import io.twinlog.transactions.admission.HeapBudget;
+import io.twinlog.transactions.admission.SessionBinding;
 import io.twinlog.transactions.commit.Counters;
-import io.twinlog.transactions.commit.Gate;
+import io.twinlog.transactions.commit.Safepoint;
 import io.twinlog.transactions.diskrows.DiskReader;
 import io.twinlog.transactions.diskrows.DiskRows;
-import io.twinlog.transactions.diskrows.Found;
-import io.twinlog.transactions.diskrows.Wanted;
+import io.twinlog.transactions.diskrows.FetchRequest;
+import io.twinlog.transactions.diskrows.FetchResult;
 import io.twinlog.transactions.state.ClientRecord;
 import io.twinlog.transactions.state.MemoryState;
 import java.io.IOException;
@@ -43,7 +43,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** The whole transport on a loopback port, with queues in place of a node. */
-final class TestEndpoint implements PeerNetwork.Listener, Desk, AutoCloseable {
+final class TestEndpoint implements PeerNetwork.Listener, LoopRequests, AutoCloseable {
     static final long EPOCH = 7;
     static final SeatPort.Guard OPEN = new SeatPort.Guard(null, Authenticator.OPEN, 100);
 
@@ -51,7 +51,7 @@ final class TestEndpoint implements PeerNetwork.Listener, Desk, AutoCloseable {
     final BlockingQueue<String> events = new LinkedBlockingQueue<>();
     final List<Throwable> bugs = new CopyOnWriteArrayList<>();
     final Loop loop = new Loop("loop", bugs::add);
-    final Budget budget = new Budget(new SystemClock(), EngineSettings.DEFAULT.pendingBytes());
+    final HeapBudget budget = new HeapBudget(new SystemClock(), EngineSettings.DEFAULT.pendingBytes());
     final int port;
     volatile String lockManager = "";
     /** Gets the calls that are handed to the loop. The tables are never fit to be read. */
@@ -71,9 +71,10 @@ final class TestEndpoint implements PeerNetwork.Listener, Desk, AutoCloseable {
         peers = new TcpPeerNetwork(loop, guard.tls(), PeerAdmission.OPEN);
         peers.deliverTo(this);
         Clock clock = new SystemClock();
-        Gate gate = new Gate(workers, clock);
-        diskRows = new DiskRows(gate, 1, 1 << 10, 1 << 10);
-        Workplace place = new Workplace(clock, HeapGauge.NONE, workers, gate, budget, diskRows, new Counters());
+        Safepoint safepoint = new Safepoint(workers, clock);
+        diskRows = new DiskRows(safepoint, 1, 1 << 10, 1 << 10);
+        WorkerGroup place =
+                new WorkerGroup(clock, HeapGauge.NONE, workers, safepoint, budget, diskRows, new Counters());
         place.note(false, EPOCH, 0);
         workers.assignTo(IntStream.range(0, workers.workers())
                 .mapToObj(number -> new Worker(number, place, this))
@@ -178,7 +179,8 @@ final class TestEndpoint implements PeerNetwork.Listener, Desk, AutoCloseable {
         if (request instanceof Request.Hello) {
             connection.send(new Reply.Welcome(Wire.HIGHEST_VERSION, 1, connection.principal(), List.of()));
         } else if (request instanceof Request.Attach attach) {
-            Binding binding = new Binding(attach.clientId(), new ClientRecord(1, connection.principal()), 0);
+            SessionBinding binding =
+                    new SessionBinding(attach.clientId(), new ClientRecord(1, connection.principal()), 0);
             connection.bind(binding, new Reply.Attached(attach.attempt(), 1, new Version(EPOCH, 1), 0));
         }
     }
@@ -190,7 +192,7 @@ final class TestEndpoint implements PeerNetwork.Listener, Desk, AutoCloseable {
     }
 
     @Override
-    public void fetch(List<Wanted> wanted, DiskReader.Asker asker, Consumer<List<Found>> done) {
+    public void fetch(List<FetchRequest> wanted, DiskReader.Asker asker, Consumer<List<FetchResult>> done) {
         throw new UnsupportedOperationException();
     }
 

@@ -5,24 +5,24 @@ import java.util.Arrays;
 
 /**
  * One thread's stock of free blocks. The block that was freed last, and is likely to be in the cache, is used first,
- * whichever thread made it. A stock that runs out or grows too large trades a batch with the {@link Heap}.
+ * whichever thread made it. A stock that runs out or grows too large trades a batch with the {@link BlockHeap}.
  */
 final class Allocator {
     private static final int BATCH_BYTES = 4096;
     private static final int MAX_BATCH_BLOCKS = 32;
     private static final long[] NO_STOCK = {};
 
-    final Tallies tallies = new Tallies();
-    final Rosters rosters;
+    final TableCounters counters = new TableCounters();
+    final LeaseRowIndex leaseRows;
 
-    private final Heap heap;
+    private final BlockHeap heap;
     private final long[][] stocks = new long[SizeClass.COUNT][];
     private final int[] counts = new int[SizeClass.COUNT];
     private int avoidedChunk;
 
     Allocator(TableSet set, int avoidedChunk) {
         this.heap = set.heap;
-        this.rosters = new Rosters(set, this);
+        this.leaseRows = new LeaseRowIndex(set, this);
         this.avoidedChunk = avoidedChunk;
         Arrays.fill(stocks, NO_STOCK);
     }
@@ -34,14 +34,14 @@ final class Allocator {
         }
         long block = stocks[sizeClass][--counts[sizeClass]];
         Block.format(block, kind, sizeClass, owner);
-        tallies.addBytes(owner, SizeClass.bytes(sizeClass));
+        counters.addBytes(owner, SizeClass.bytes(sizeClass));
         return block;
     }
 
     void free(long block) {
         int sizeClass = Block.sizeClass(block);
         int bytes = SizeClass.bytes(sizeClass);
-        tallies.addBytes(Block.owner(block), -bytes);
+        counters.addBytes(Block.owner(block), -bytes);
         Block.format(block, Block.LOOSE, sizeClass, 0);
         if (bytes > BATCH_BYTES || AddressSpace.chunkOf(block) == avoidedChunk) {
             heap.giveBack(sizeClass, block);

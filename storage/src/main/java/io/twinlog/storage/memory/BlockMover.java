@@ -4,8 +4,8 @@ import io.twinlog.storage.offheap.Memory;
 
 /** Moves a table's block elsewhere, and mends whatever points to it. For the store's sole owner. */
 final class BlockMover {
-    private final Cursor cursor;
-    private final Editor editor;
+    private final KeyCursor cursor;
+    private final RowEditor editor;
     private final IndexKeeper keeper;
     private final TableSet set;
     private byte[] key = new byte[0];
@@ -22,7 +22,7 @@ final class BlockMover {
         long copy = editor.allocator.allocate(kind, table.owner, Block.sizeClass(block));
         Memory.copy(block, copy, Block.bytes(block));
         switch (kind) {
-            case Block.PIECE -> Rows.pieceMoved(copy);
+            case Block.PIECE -> RowLayout.pieceMoved(copy);
             case Block.ROW -> rowMoved(table, block, copy);
             case Block.SEPARATOR -> separatorMoved(table, block, copy);
             default -> indexBlockMoved(table, block, copy);
@@ -32,16 +32,16 @@ final class BlockMover {
 
     private void rowMoved(MemoryTable table, long row, long copy) {
         int length = readKey(row);
-        cursor.open(table, table.hash(key, 0, length), key, 0, length, Cursor.WRITE);
+        cursor.open(table, table.hash(key, 0, length), key, 0, length, KeyCursor.WRITE);
         if (cursor.findRow(key, 0, length) != row) {
             throw new IllegalStateException("a row is missing from its table's index");
         }
         TaggedAddress.repoint(editor.cellOf(row), copy);
-        Rows.rowMoved(copy);
+        RowLayout.rowMoved(copy);
         if (table.secondaries.length > 0) {
             keeper.rowMoved(table, new RowKey(key, 0, length), row, copy);
         }
-        editor.allocator.rosters.enrol(copy, 0);
+        editor.allocator.leaseRows.enrol(copy, 0);
     }
 
     private void separatorMoved(MemoryTable table, long separator, long copy) {
@@ -61,7 +61,7 @@ final class BlockMover {
     private void indexBlockMoved(MemoryTable table, long block, long copy) {
         int sizeClass = Block.sizeClass(block);
         if (!SizeClass.isIndex(sizeClass)) {
-            set.rosterMoved(block, copy);
+            set.leasedRowMoved(block, copy);
         } else if (sizeClass == SizeClass.SEGMENT) {
             table.hashIndex().segmentMoved(copy);
         } else if (sizeClass == SizeClass.OVERFLOW_LINE) {

@@ -23,12 +23,12 @@ final class Compactor {
     }
 
     private final TableSet set;
-    private final Heap heap;
+    private final BlockHeap heap;
     private final Allocator allocator;
     private final BlockMover mover;
     private Pass pass = Pass.NONE;
     private boolean droppedGoNext;
-    private int chunk = Heap.NO_CHUNK;
+    private int chunk = BlockHeap.NO_CHUNK;
     private long cursor;
     private int lastSweptIndex;
     private long droppedBytes;
@@ -80,7 +80,7 @@ final class Compactor {
     }
 
     private boolean isUrgent() {
-        return droppedBytes + heap.wastedBytes() > 2 * Heap.TOLERATED_WASTE_BYTES + heap.wasteLimit();
+        return droppedBytes + heap.wastedBytes() > 2 * BlockHeap.TOLERATED_WASTE_BYTES + heap.wasteLimit();
     }
 
     private long work(long byteLimit) {
@@ -133,7 +133,7 @@ final class Compactor {
             // No list has a hole of the chunk any more, so once it is out of every stock nothing new can land in it.
             set.avoidChunk(chunk);
         } else if (pass == Pass.MOVE_OUT) {
-            set.avoidChunk(Heap.NO_CHUNK);
+            set.avoidChunk(BlockHeap.NO_CHUNK);
             int vacatedIndex = heap.finishRetiring();
             if (vacatedIndex <= lastSweptIndex) {
                 lastSweptIndex--;

@@ -15,7 +15,7 @@ final class HeapWalk {
     private int place;
     private long cursor;
 
-    HeapWalk(Heap heap) {
+    HeapWalk(BlockHeap heap) {
         chunks = IntStream.range(0, heap.chunkCount()).map(heap::chunkAt).toArray();
         lives = IntStream.of(chunks).map(ChunkSupply.SHARED::lifeOf).toArray();
         cursor = AddressSpace.startOf(chunks[0]);

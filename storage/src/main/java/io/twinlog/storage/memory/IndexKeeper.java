@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  * has a leaf of an index open never opens anything else.
  */
 final class IndexKeeper {
-    private final Cursor rowCursor;
-    private final Editor rowEditor;
-    private final Cursor cursor;
-    private final Editor editor;
+    private final KeyCursor rowCursor;
+    private final RowEditor rowEditor;
+    private final KeyCursor cursor;
+    private final RowEditor editor;
     private final Allocator allocator;
     private final EntryKeys before = new EntryKeys();
     private final EntryKeys after = new EntryKeys();
@@ -41,7 +41,7 @@ final class IndexKeeper {
     private long emptiedInGeneration;
     private @Nullable MemoryTable goingInOrder;
 
-    IndexKeeper(Cursor rowCursor, Editor rowEditor, Cursor cursor, Editor editor) {
+    IndexKeeper(KeyCursor rowCursor, RowEditor rowEditor, KeyCursor cursor, RowEditor editor) {
         this.rowCursor = rowCursor;
         this.rowEditor = rowEditor;
         this.cursor = cursor;
@@ -72,26 +72,26 @@ final class IndexKeeper {
             return ABSENT;
         }
         int oldAt = old.size();
-        int oldLength = oldRow == 0 ? ABSENT : Rows.appendValue(oldRow, old);
+        int oldLength = oldRow == 0 ? ABSENT : RowLayout.appendValue(oldRow, old);
         SecondaryIndex[] indexes = table.secondaries;
         before.derive(indexes, key, old.array(), oldAt, oldLength);
         after.derive(indexes, leftOut, key, value, offset, length);
         if (mayStay
                 && oldRow != 0
                 && length != ABSENT
-                && Rows.keepsItsEnd(oldRow, length)
+                && RowLayout.keepsItsEnd(oldRow, length)
                 && before.isSame(after, indexes)) {
             rowEditor.overwrite(oldRow, value, offset, length);
         } else {
             long row = length == ABSENT
                     ? 0
-                    : Rows.create(allocator, table.owner, key, value, offset, length, inlineBytes(indexes, key));
+                    : RowLayout.create(allocator, table.owner, key, value, offset, length, inlineBytes(indexes, key));
             makeEntries(indexes, key, row);
             boolean swapped = swapEntries(indexes, oldRow);
             freeOwnBlocks(swapped ? outgoing : incoming, indexes);
             if (!swapped) {
                 if (row != 0) {
-                    Rows.free(allocator, row);
+                    RowLayout.free(allocator, row);
                 }
                 rowCursor.close();
                 old.truncate(oldAt);
@@ -106,7 +106,7 @@ final class IndexKeeper {
     /** Points the indexes to the entries in a copy of a row's block. For the sole owner. */
     void rowMoved(MemoryTable table, RowKey key, long row, long copy) {
         ByteSink value = new ByteSink(Block.valueLength(row));
-        int length = Rows.appendValue(row, value);
+        int length = RowLayout.appendValue(row, value);
         before.derive(table.secondaries, key, value.array(), 0, length);
         for (int i = 0; i < table.secondaries.length; i++) {
             long entry = before.has(i) ? find(table.secondaries[i].entries(), before.get(i)) : 0;
@@ -158,7 +158,7 @@ final class IndexKeeper {
             emptiedLeaves = new long[indexes.length];
             emptiedPositions = new int[indexes.length];
         }
-        long next = row == 0 ? 0 : Rows.end(row);
+        long next = row == 0 ? 0 : RowLayout.end(row);
         for (int i = 0; i < indexes.length; i++) {
             long entry = 0;
             if (isInline(i, key)) {
@@ -168,7 +168,7 @@ final class IndexKeeper {
                 next += InlineEntry.bytes(columnBytes);
                 InlineEntry.write(entry, row, entryKey.array(), entryKey.offset(), columnBytes);
             } else if (after.has(i)) {
-                entry = Rows.create(
+                entry = RowLayout.create(
                         allocator,
                         indexes[i].entries().owner,
                         after.get(i),
@@ -214,7 +214,7 @@ final class IndexKeeper {
             leaves[index] = staysPut ? cursor.place : 0;
             positions[index] = ~cursor.found;
             editor.swap(entries, 0, found, entry);
-            allocator.tallies.addRows(entries.owner, Long.signum(entry) - Long.signum(found), 0);
+            allocator.counters.addRows(entries.owner, Long.signum(entry) - Long.signum(found), 0);
         }
         return found;
     }
@@ -237,7 +237,7 @@ final class IndexKeeper {
     }
 
     private long find(MemoryTable entries, RowKey key) {
-        return cursor.open(entries, 0, key.array(), key.offset(), key.length(), Cursor.WRITE)
+        return cursor.open(entries, 0, key.array(), key.offset(), key.length(), KeyCursor.WRITE)
                 ? cursor.findRow(key.array(), key.offset(), key.length())
                 : TableAccess.BUSY;
     }
@@ -245,7 +245,7 @@ final class IndexKeeper {
     private void freeOwnBlocks(long[] entries, SecondaryIndex[] indexes) {
         for (int step = 0; step < 2 * indexes.length; step++) {
             if (entries[step] != 0 && !InlineEntry.is(entries[step])) {
-                Rows.free(allocator, entries[step]);
+                RowLayout.free(allocator, entries[step]);
             }
         }
     }

@@ -81,8 +81,8 @@ public final class MemoryStore implements SharedStore, AutoCloseable {
      *
      * @param host is charged the space that this takes, and must never be dropped
      */
-    public void keepRosters(MemoryTable host) {
-        tables.rosterOwner = host.owner;
+    public void keepLeaseRows(MemoryTable host) {
+        tables.leaseRowsOwner = host.owner;
     }
 
     /**
@@ -103,7 +103,7 @@ public final class MemoryStore implements SharedStore, AutoCloseable {
                     .filter(index -> !index.entries().equals(table))
                     .toArray(SecondaryIndex[]::new);
         }
-        compactor.tableDropped(tables.total(table.owner, Tallies.BYTES));
+        compactor.tableDropped(tables.total(table.owner, TableCounters.BYTES));
     }
 
     /** The sole owner's {@link TableAccess#prefetch}. */

@@ -49,7 +49,7 @@ public final class MemoryTable {
         this.index = groupLength == null ? null : new HashIndex(set.ownersAllocator, owner);
         if (groupLength == null) {
             long leaf = NodeEdits.create(set.ownersAllocator, owner, SizeClass.LEAF, 0);
-            root = Reshaper.plant(leaf, set.ownersAllocator);
+            root = TreeBalancer.plant(leaf, set.ownersAllocator);
             Latch.endChange(TreeNode.latch(leaf));
         }
     }
@@ -64,17 +64,17 @@ public final class MemoryTable {
 
     /** Any thread may ask. It is exact while nobody writes. */
     public long rowCount() {
-        return retired ? 0 : set.total(owner, Tallies.ROWS);
+        return retired ? 0 : set.total(owner, TableCounters.ROWS);
     }
 
     /** Any thread may ask. It is exact while nobody writes. */
     public long usedBytes() {
-        return retired ? 0 : set.total(owner, Tallies.BYTES);
+        return retired ? 0 : set.total(owner, TableCounters.BYTES);
     }
 
     /** The wrapping sum of the {@link RowHash} of every row. It is exact while nobody writes. */
     public long checksum() {
-        return retired ? 0 : set.total(owner, Tallies.CHECKSUM);
+        return retired ? 0 : set.total(owner, TableCounters.CHECKSUM);
     }
 
     /** The key with its hash. From any thread. */

@@ -27,7 +27,7 @@ final class RowScanner {
     /** The number of the table that is being scanned. */
     int owner;
 
-    private final Cursor cursor;
+    private final KeyCursor cursor;
     private final CacheWarmer warmer = new CacheWarmer();
     private ByteSink fence = new ByteSink();
     private ByteSink nextFence = new ByteSink();
@@ -37,7 +37,7 @@ final class RowScanner {
     private int window;
     private int use;
 
-    RowScanner(Cursor cursor) {
+    RowScanner(KeyCursor cursor) {
         this.cursor = cursor;
     }
 
@@ -91,7 +91,7 @@ final class RowScanner {
             if (!visitRows(place, excluded ? TreeNode.countUpTo(found) : TreeNode.countBelow(found), end, visitor)) {
                 return STOPPED;
             }
-            if (root == 0 || end < count || !Cursor.copyHighFence(root, start, length, nextFence)) {
+            if (root == 0 || end < count || !KeyCursor.copyHighFence(root, start, length, nextFence)) {
                 return ENDED;
             }
             ByteSink reached = nextFence;
@@ -112,7 +112,7 @@ final class RowScanner {
         int hash = table.hash(from, 0, from.length);
         byte[] key = to;
         for (boolean first = true; ; first = false) {
-            if (!cursor.open(table, hash, key, 0, key.length, Cursor.RANGE | Cursor.READ)) {
+            if (!cursor.open(table, hash, key, 0, key.length, KeyCursor.RANGE | KeyCursor.READ)) {
                 return BUSY;
             }
             long root = cursor.root;
@@ -133,7 +133,7 @@ final class RowScanner {
                 }
             }
             if (root == 0
-                    || !Cursor.copyLowFence(root, key, key.length, fence)
+                    || !KeyCursor.copyLowFence(root, key, key.length, fence)
                     || Arrays.compareUnsigned(fence.array(), 0, fence.size(), from, 0, from.length) <= 0) {
                 return ENDED;
             }
@@ -160,7 +160,7 @@ final class RowScanner {
     private void begin(MemoryTable table, boolean forWrite) {
         owner = table.owner;
         window = FIRST_WINDOW;
-        use = Cursor.RANGE | (forWrite ? Cursor.WRITE : Cursor.READ);
+        use = KeyCursor.RANGE | (forWrite ? KeyCursor.WRITE : KeyCursor.READ);
     }
 
     /** @param after null, or a key whose hash is in the range */
@@ -186,7 +186,7 @@ final class RowScanner {
             if (next >= warmEnd) {
                 warmEnd = warmBuckets(index, next);
             }
-            long bucket = cursor.openBucket(index, next, (use & Cursor.WRITE) != 0);
+            long bucket = cursor.openBucket(index, next, (use & KeyCursor.WRITE) != 0);
             int outcome = bucket == 0 ? BUSY : scanBucket(table, bucket, next, endHash, visitor);
             if (outcome != ENDED) {
                 return outcome;
@@ -271,7 +271,7 @@ final class RowScanner {
         if (inline) {
             InlineEntry.read(block, row);
         } else {
-            Rows.readRow(block, row);
+            RowLayout.readRow(block, row);
         }
         byte[] copy = row;
         if (copy.length > KEPT_ROW_BYTES) {

@@ -43,8 +43,8 @@ public final class TableAccess implements AutoCloseable {
     }
 
     final HeldLatches latches;
-    final Cursor cursor;
-    final Editor editor;
+    final KeyCursor cursor;
+    final RowEditor editor;
     final IndexKeeper keeper;
 
     private final MemoryStore store;
@@ -77,11 +77,11 @@ public final class TableAccess implements AutoCloseable {
         Allocator allocator = borrowed != null ? borrowed : set.allocatorOf(latches);
         int leastDepth = mode == Mode.APPLYING ? MemoryTable.PART_BITS : 0;
         LeafHints hints = new LeafHints(set);
-        cursor = new Cursor(latches, hints);
-        editor = new Editor(set, allocator, latches, cursor, leastDepth);
-        Cursor entryCursor = new Cursor(latches, hints);
+        cursor = new KeyCursor(latches, hints);
+        editor = new RowEditor(set, allocator, latches, cursor, leastDepth);
+        KeyCursor entryCursor = new KeyCursor(latches, hints);
         keeper = new IndexKeeper(
-                cursor, editor, entryCursor, new Editor(set, allocator, latches, entryCursor, leastDepth));
+                cursor, editor, entryCursor, new RowEditor(set, allocator, latches, entryCursor, leastDepth));
         prefetcher = new Prefetcher(hints);
         unlatched = mode == Mode.APPLYING && borrowed == null
                 ? new TableAccess(store, set, mode, new HeldLatches(0, 0), allocator)
@@ -110,12 +110,13 @@ public final class TableAccess implements AutoCloseable {
 
     /** Appends the key's value to {@code out} and returns its length, {@link MemoryTable#ABSENT} or {@link #BUSY}. */
     public int get(MemoryTable table, RowKey key, boolean forWrite, ByteSink out) {
-        if (!open(table, table.hashOf(key), key, forWrite ? Cursor.WRITE : Cursor.READ)) {
+        if (!open(table, table.hashOf(key), key, forWrite ? KeyCursor.WRITE : KeyCursor.READ)) {
             return BUSY;
         }
         long row = cursor.findRow(key.array(), key.offset(), key.length());
-        int length =
-                row == 0 ? ABSENT : InlineEntry.is(row) ? InlineEntry.appendValue(out) : Rows.appendValue(row, out);
+        int length = row == 0
+                ? ABSENT
+                : InlineEntry.is(row) ? InlineEntry.appendValue(out) : RowLayout.appendValue(row, out);
         cursor.close();
         return length;
     }
@@ -139,7 +140,7 @@ public final class TableAccess implements AutoCloseable {
         checkSlice("value", value, offset, length, Block.MAX_VALUE_LENGTH);
         table.noteValueLength(length);
         int hash = table.hashOf(key);
-        if (!open(table, hash, key, Cursor.WRITE)) {
+        if (!open(table, hash, key, KeyCursor.WRITE)) {
             return BUSY;
         }
         int oldLength = table.secondaries.length == 0
@@ -153,7 +154,7 @@ public final class TableAccess implements AutoCloseable {
     public int remove(MemoryTable table, RowKey key, ByteSink old) {
         checkWritable(table);
         int hash = table.hashOf(key);
-        if (!open(table, hash, key, Cursor.WRITE)) {
+        if (!open(table, hash, key, KeyCursor.WRITE)) {
             return BUSY;
         }
         return table.secondaries.length == 0
@@ -184,7 +185,7 @@ public final class TableAccess implements AutoCloseable {
         }
         List<MemoryTable> leftOut = lackedEntries(table, key, value.array(), 0, length);
         int hash = table.hashOf(key);
-        if (leftOut == null || !open(table, hash, key, Cursor.WRITE)) {
+        if (leftOut == null || !open(table, hash, key, KeyCursor.WRITE)) {
             return BUSY;
         }
         leftOut.remove(wanted);
@@ -217,7 +218,7 @@ public final class TableAccess implements AutoCloseable {
         }
     }
 
-    /** Frees the {@link Rosters} of a lease that has no rows. Only the sole owner does so at once, and others' numbers must never be used again. */
+    /** Frees the {@link LeaseRowIndex} of a lease that has no rows. Only the sole owner does so at once, and others' numbers must never be used again. */
     public void forgetLease(long lease) {
         if (mode == Mode.SOLE) {
             set.forgetLease(lease);
@@ -278,7 +279,7 @@ public final class TableAccess implements AutoCloseable {
      * It costs less than a scan.
      */
     public int probeGroup(MemoryTable table, RowKey firstColumns, boolean forWrite) {
-        int use = Cursor.RANGE | (forWrite ? Cursor.WRITE : Cursor.READ);
+        int use = KeyCursor.RANGE | (forWrite ? KeyCursor.WRITE : KeyCursor.READ);
         if (!open(table, table.hashOf(firstColumns), firstColumns, use)) {
             return BUSY;
         }
@@ -297,10 +298,10 @@ public final class TableAccess implements AutoCloseable {
      * be undone, or {@link MemoryTable#ABSENT}. A row that is changing, or is over 16 KiB, counts as absent.
      */
     public int peek(MemoryTable table, RowKey key, ByteSink out) {
-        open(table, table.hashOf(key), key, Cursor.PEEK);
+        open(table, table.hashOf(key), key, KeyCursor.PEEK);
         long row = cursor.findRow(key.array(), key.offset(), key.length());
         int start = out.size();
-        int length = row == 0 ? ABSENT : Rows.appendGuessedValue(row, out);
+        int length = row == 0 ? ABSENT : RowLayout.appendGuessedValue(row, out);
         if (!cursor.isUnchanged()) {
             out.truncate(start);
             return ABSENT;
@@ -349,7 +350,7 @@ public final class TableAccess implements AutoCloseable {
             latches.releaseAll();
             editor.retryMerges();
             keeper.retryMerges();
-            set.reportBytes(editor.allocator.tallies, false);
+            set.reportBytes(editor.allocator.counters, false);
         }
     }
 
@@ -360,7 +361,7 @@ public final class TableAccess implements AutoCloseable {
             // Nothing more is tidied here, because other threads may already be reading without latches.
             latches.releaseAll();
             editor.allocator.giveBackAll();
-            set.reportBytes(editor.allocator.tallies, true);
+            set.reportBytes(editor.allocator.counters, true);
             set.removeHolder(latches);
         }
         closed = mode != Mode.SOLE;

@@ -16,19 +16,19 @@ final class TableSet {
     /** A writer reports its bytes when they reach this share of the total, so the total is never far out. */
     private static final int UNREPORTED_DIVISOR = 4096;
 
-    final Heap heap = new Heap();
-    final Allocator ownersAllocator = new Allocator(this, Heap.NO_CHUNK);
+    final BlockHeap heap = new BlockHeap();
+    final Allocator ownersAllocator = new Allocator(this, BlockHeap.NO_CHUNK);
     /** Rises when the sole owner moves or frees blocks behind their latches. Addresses kept from before are void. */
     long generation;
     /** A writer sets this when it leaves a split to maintenance. */
     volatile boolean hasOverdueSplits;
 
-    /** The table that the blocks of {@link Rosters} belong to, or -1 if values carry no leases. */
-    int rosterOwner = -1;
+    /** The table that the blocks of {@link LeaseRowIndex} belong to, or -1 if values carry no leases. */
+    int leaseRowsOwner = -1;
 
     final Queue<Long> leasesToForget = new ConcurrentLinkedQueue<>();
 
-    /** The walk of each lease that had no roster when it ended. */
+    /** The walk of each lease that had no row list when it ended. */
     private final Long2ObjectHashMap<HeapWalk> walks = new Long2ObjectHashMap<>();
 
     private final AtomicLong reportedBytes = new AtomicLong();
@@ -38,15 +38,15 @@ final class TableSet {
     private volatile Allocator[] allocators = {ownersAllocator};
 
     private @Nullable MemoryTable[] tables = new MemoryTable[0];
-    private int keyLatchChunk = Heap.NO_CHUNK;
-    private int avoidedChunk = Heap.NO_CHUNK;
+    private int keyLatchChunk = BlockHeap.NO_CHUNK;
+    private int avoidedChunk = BlockHeap.NO_CHUNK;
     private volatile boolean closed;
 
     /** Makes a table with a number that no block carries. */
     synchronized MemoryTable add(IntFunction<MemoryTable> constructor) {
         checkOpen();
         int owner = 0;
-        while (owner < tables.length && (tables[owner] != null || total(owner, Tallies.BYTES) > 0)) {
+        while (owner < tables.length && (tables[owner] != null || total(owner, TableCounters.BYTES) > 0)) {
             owner++;
         }
         if (owner > Block.MAX_OWNER) {
@@ -58,9 +58,9 @@ final class TableSet {
         }
         for (Allocator allocator : allocators) {
             if (grows) {
-                allocator.tallies.makeRoomFor(tables.length);
+                allocator.counters.makeRoomFor(tables.length);
             }
-            allocator.tallies.clear(owner);
+            allocator.counters.clear(owner);
         }
         MemoryTable table = constructor.apply(owner);
         tables[owner] = table;
@@ -83,9 +83,9 @@ final class TableSet {
                 remove(table);
             }
         }
-        if (keyLatchChunk != Heap.NO_CHUNK) {
+        if (keyLatchChunk != BlockHeap.NO_CHUNK) {
             ChunkSupply.SHARED.giveBack(keyLatchChunk);
-            keyLatchChunk = Heap.NO_CHUNK;
+            keyLatchChunk = BlockHeap.NO_CHUNK;
         }
         closed = true;
     }
@@ -111,13 +111,13 @@ final class TableSet {
         if (number < 0) {
             throw new IllegalStateException("a memory store has at most " + holders.length + " latching accesses");
         }
-        if (keyLatchChunk == Heap.NO_CHUNK) {
+        if (keyLatchChunk == BlockHeap.NO_CHUNK) {
             keyLatchChunk = ChunkSupply.SHARED.takeUntouched();
         }
         if (number + 1 == allocators.length) {
             Allocator[] more = Arrays.copyOf(allocators, number + 2);
             more[number + 1] = new Allocator(this, avoidedChunk);
-            more[number + 1].tallies.makeRoomFor(tables.length);
+            more[number + 1].counters.makeRoomFor(tables.length);
             allocators = more;
         }
         HeldLatches latches = new HeldLatches(1L << number, AddressSpace.startOf(keyLatchChunk));
@@ -147,11 +147,11 @@ final class TableSet {
         }
     }
 
-    /** The sum of one of a table's {@link Tallies}. */
+    /** The sum of one of a table's {@link TableCounters}. */
     long total(int owner, int which) {
         long total = 0;
         for (Allocator allocator : allocators) {
-            total += allocator.tallies.get(owner, which);
+            total += allocator.counters.get(owner, which);
         }
         return total;
     }
@@ -160,31 +160,31 @@ final class TableSet {
     long totalRows() {
         long rows = 0;
         for (MemoryTable table : tables) {
-            rows += table == null || table.indexed != null ? 0 : total(table.owner, Tallies.ROWS);
+            rows += table == null || table.indexed != null ? 0 : total(table.owner, TableCounters.ROWS);
         }
         return rows;
     }
 
-    /** The sole owner calls this before it looks at any roster. */
-    private void completeRosters() {
+    /** The sole owner calls this before it looks at any row list. */
+    private void completeLeaseRows() {
         for (Allocator allocator : allocators) {
-            ownersAllocator.rosters.addWaitingOf(allocator.rosters);
+            ownersAllocator.leaseRows.addWaitingOf(allocator.leaseRows);
         }
     }
 
     /** A row that moves behind a walk is not missed, since its lease is listed again before the walk begins. */
     boolean visitRowsOf(long lease, LeasedRowVisitor visitor) {
-        completeRosters();
+        completeLeaseRows();
         for (Allocator allocator : allocators) {
-            if (allocator.rosters.relist(lease)) {
+            if (allocator.leaseRows.relist(lease)) {
                 walks.put(lease, new HeapWalk(heap));
             }
         }
-        if (!Arrays.stream(allocators).allMatch(allocator -> allocator.rosters.visit(lease, visitor))) {
+        if (!Arrays.stream(allocators).allMatch(allocator -> allocator.leaseRows.visit(lease, visitor))) {
             return false;
         }
         HeapWalk walk = walks.get(lease);
-        if (walk != null && !ownersAllocator.rosters.walk(walk, lease, visitor)) {
+        if (walk != null && !ownersAllocator.leaseRows.walk(walk, lease, visitor)) {
             walks.remove(lease);
         }
         return walk == null;
@@ -192,28 +192,28 @@ final class TableSet {
 
     void forgetLease(long lease) {
         walks.remove(lease);
-        completeRosters();
+        completeLeaseRows();
         for (Allocator allocator : allocators) {
-            allocator.rosters.forget(lease, ownersAllocator);
+            allocator.leaseRows.forget(lease, ownersAllocator);
         }
     }
 
-    void rosterMoved(long block, long copy) {
+    void leasedRowMoved(long block, long copy) {
         for (Allocator allocator : allocators) {
-            allocator.rosters.moved(block, copy);
+            allocator.leaseRows.moved(block, copy);
         }
     }
 
     long usedBytes() {
-        return closed ? 0 : reportedBytes.get() + ownersAllocator.tallies.unreportedBytes();
+        return closed ? 0 : reportedBytes.get() + ownersAllocator.counters.unreportedBytes();
     }
 
     /** A latching access calls this between batches. */
-    void reportBytes(Tallies tallies, boolean always) {
-        long bytes = tallies.unreportedBytes();
+    void reportBytes(TableCounters counters, boolean always) {
+        long bytes = counters.unreportedBytes();
         if (bytes != 0 && (always || Math.abs(bytes) >= usedBytes() / UNREPORTED_DIVISOR)) {
             reportedBytes.addAndGet(bytes);
-            tallies.markReported();
+            counters.markReported();
         }
     }
 

@@ -77,7 +77,7 @@ class BucketRacesTest {
         try (MemoryStore store = new MemoryStore(1)) {
             MemoryTable table = store.createHashed();
             HashIndex index = Objects.requireNonNull(table.index);
-            Cursor reader = new Cursor(new HeldLatches(1, 0), new LeafHints(table.set));
+            KeyCursor reader = new KeyCursor(new HeldLatches(1, 0), new LeafHints(table.set));
             long entry = index.entryOf(0);
             assertTrue(reader.readBucket(index, 0, entry));
 

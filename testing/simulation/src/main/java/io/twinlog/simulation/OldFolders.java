@@ -1,7 +1,7 @@
 package io.twinlog.simulation;
 
+import io.twinlog.cluster.messages.ClusterConfig;
 import io.twinlog.cluster.messages.RaftCodec;
-import io.twinlog.cluster.messages.Roster;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.StoreKeys;
 import io.twinlog.protocol.ByteSource;
@@ -33,7 +33,7 @@ public final class OldFolders {
         ByteSource in = new ByteSource(header);
         in.skip(Long.BYTES);
         var _ = RaftCodec.readConfiguration(in);
-        var _ = Roster.read(in);
+        var _ = ClusterConfig.read(in);
         return Arrays.copyOf(header, header.length - in.remaining());
     }
 }

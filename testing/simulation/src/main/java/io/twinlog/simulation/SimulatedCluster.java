@@ -3,8 +3,8 @@ package io.twinlog.simulation;
 import io.twinlog.client.Options;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
+import io.twinlog.cluster.AdminResult;
 import io.twinlog.cluster.ClusterSettings;
-import io.twinlog.cluster.OrderResult;
 import io.twinlog.cluster.Seat;
 import io.twinlog.node.NodeSettings;
 import io.twinlog.node.integrity.VerifyReport;
@@ -178,13 +178,13 @@ public final class SimulatedCluster implements AutoCloseable {
         network.heal();
     }
 
-    public CompletableFuture<OrderResult> declareLost(SimulatedNode asked, List<SimulatedNode> lost) {
+    public CompletableFuture<AdminResult> declareLost(SimulatedNode asked, List<SimulatedNode> lost) {
         return declareLost(asked, lost, 0);
     }
 
-    public CompletableFuture<OrderResult> declareLost(SimulatedNode asked, List<SimulatedNode> lost, long epochAbove) {
+    public CompletableFuture<AdminResult> declareLost(SimulatedNode asked, List<SimulatedNode> lost, long epochAbove) {
         world.trace().note("* {} is told that {} are lost", asked, lost);
-        CompletableFuture<OrderResult> result = new CompletableFuture<>();
+        CompletableFuture<AdminResult> result = new CompletableFuture<>();
         SimulatedNode.Life life = asked.life();
         life.task()
                 .deliver(() -> life.node()
@@ -193,17 +193,17 @@ public final class SimulatedCluster implements AutoCloseable {
         return answerOnDeath(life, result);
     }
 
-    public CompletableFuture<OrderResult> changeSeats(SimulatedNode asked, List<SimulatedNode> seated) {
+    public CompletableFuture<AdminResult> changeSeats(SimulatedNode asked, List<SimulatedNode> seated) {
         world.trace().note("* {} is told to make the seats {}", asked, seated);
-        CompletableFuture<OrderResult> result = new CompletableFuture<>();
+        CompletableFuture<AdminResult> result = new CompletableFuture<>();
         SimulatedNode.Life life = asked.life();
         life.task().deliver(() -> life.node().cluster().changeSeats(seats(seated), result::complete));
         return answerOnDeath(life, result);
     }
 
-    private static CompletableFuture<OrderResult> answerOnDeath(
-            SimulatedNode.Life life, CompletableFuture<OrderResult> result) {
-        life.task().onDeath(() -> result.complete(new OrderResult(false, "the node that took the order died")));
+    private static CompletableFuture<AdminResult> answerOnDeath(
+            SimulatedNode.Life life, CompletableFuture<AdminResult> result) {
+        life.task().onDeath(() -> result.complete(new AdminResult(false, "the node that took the order died")));
         return result;
     }
 

@@ -13,7 +13,7 @@ public record StoredIdentity(int level, long clusterId) {
         }
         ByteSource in = new ByteSource(stored);
         int level = in.readByte();
-        // The disk's own id comes before the charter.
+        // The disk's own id comes before the bootstrap configuration.
         in.skip(Long.BYTES);
         return new StoredIdentity(level, in.readBoolean() ? in.readLong() : 0);
     }

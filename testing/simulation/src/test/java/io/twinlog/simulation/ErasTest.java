@@ -12,9 +12,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
+import io.twinlog.cluster.AdminResult;
 import io.twinlog.cluster.ClusterStatus;
 import io.twinlog.cluster.EpochBound;
-import io.twinlog.cluster.OrderResult;
 import io.twinlog.cluster.disklog.Era;
 import io.twinlog.ports.Coverage;
 import io.twinlog.protocol.TableChange;
@@ -279,7 +279,7 @@ class ErasTest {
         start(1, 3);
         Runnable restore = snapshotAll();
         List<SimulatedNode> left = rebootTwoWithClocksAhead(0, DAY_MILLIS);
-        OrderResult refusal = cluster.await(cluster.declareLost(left.getFirst(), List.of(all.getLast())));
+        AdminResult refusal = cluster.await(cluster.declareLost(left.getFirst(), List.of(all.getLast())));
         assertThat(refusal.done()).isFalse();
         assertThat(refusal.message()).contains("wall clocks", "--epoch-above");
         assertThat(left).noneMatch(SimulatedNode::ready);
@@ -342,7 +342,7 @@ class ErasTest {
 
     /** Returns the new epoch. */
     private long goOnWithoutTheLast(long epochAbove) {
-        OrderResult result = cluster.await(cluster.declareLost(all.getFirst(), List.of(all.getLast()), epochAbove));
+        AdminResult result = cluster.await(cluster.declareLost(all.getFirst(), List.of(all.getLast()), epochAbove));
         assertThat(result.done()).as(result.message()).isTrue();
         cluster.awaitReady(all.subList(0, 2));
         return status(all.getFirst()).epoch();

@@ -50,12 +50,12 @@ class ForksTest {
         order.getFirst().kill();
         commit(1);
         Runnable snapshot = OldCopies.take(old);
-        byte[] flushes = old.host().tally().read();
+        byte[] flushes = old.host().flushCounter().read();
         work(holders, dice.nextInt(3));
 
         holders.forEach(SimulatedNode::kill);
         snapshot.run();
-        old.host().tally().write(flushes);
+        old.host().flushCounter().write(flushes);
         cluster.runFor(SECOND);
         long count = work(majority, dice.pick(1, 2, 3));
 
@@ -72,7 +72,7 @@ class ForksTest {
         SimulatedNode holder = cluster.awaitLeader();
         majority.forEach(SimulatedNode::kill);
         Runnable snapshot = OldCopies.take(old);
-        byte[] flushes = old.host().tally().read();
+        byte[] flushes = old.host().flushCounter().read();
         // The longer log wins the next election.
         var _ = increment(db, "b", DISK);
         cluster.runFor(2 * SECOND);
@@ -84,7 +84,7 @@ class ForksTest {
         cluster.isolate(List.of(holder));
         old.kill();
         snapshot.run();
-        old.host().tally().write(flushes);
+        old.host().flushCounter().write(flushes);
         long count = work(majority, 1);
         assertThat(old.node().cluster().status().disk().term()).isEqualTo(term);
 

@@ -50,7 +50,7 @@ class OldMachinesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void formerSeatsDoNotPrevailHoweverOftenTheirRosterHasChanged(boolean bySeats) {
+    void formerSeatsDoNotPrevailHoweverOftenTheirConfigHasChanged(boolean bySeats) {
         start(1, 2);
         SimulatedNode former = cluster.nodes().getFirst();
         SimulatedNode visitor = cluster.nodes().getLast();
@@ -364,7 +364,7 @@ class OldMachinesTest {
     }
 
     @Test
-    void aNodeWithAnEmptyDiskCarriesNoRosterFromOneHistoryToTheOther() {
+    void aNodeWithAnEmptyDiskCarriesNoConfigFromOneHistoryToTheOther() {
         SimulatedNode founder = growAndPutTheFounderBack(1, 5);
         OldCopies.startRestored(founder);
         cluster.awaitReady(List.of(founder));
@@ -739,11 +739,11 @@ class OldMachinesTest {
     /** The next machine has no count of flushes. Returns what moves the node back to the folder and count that it left. */
     private static Runnable leaveMachine(SimulatedNode node) {
         Runnable folder = OldCopies.take(node);
-        byte[] flushes = node.host().tally().read();
+        byte[] flushes = node.host().flushCounter().read();
         node.cutPower();
         return () -> {
             folder.run();
-            node.host().tally().write(flushes);
+            node.host().flushCounter().write(flushes);
         };
     }
 

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A seat that has been removed is never needed again. */
 class RemovedSeatsTest {
-    /** The power cut takes the new roster from the tables, so that only the log has it. */
+    /** The power cut takes the new configuration from the tables, so that only the log has it. */
     @ParameterizedTest
     @CsvSource({"1,3,1", "2,3,1", "3,3,1", "1,2,1", "1,5,2", "1,5,3"})
     void aPowerCutJustAfterTheRemovalLeavesNobodyWaitingForIt(long seed, int before, int after) {
@@ -46,7 +46,7 @@ class RemovedSeatsTest {
 
     @Test
     void theFirstNodeToReturnNamesThePresentSeats() {
-        // A power cut does not always take the new roster from the tables.
+        // A power cut does not always take the new configuration from the tables.
         LongStream.range(0, 20).forEach(RemovedSeatsTest::expectThePresentSeatsFromALoneNode);
     }
 

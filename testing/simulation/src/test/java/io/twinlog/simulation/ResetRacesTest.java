@@ -12,7 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Reads;
 import io.twinlog.client.Twinlog;
-import io.twinlog.cluster.OrderResult;
+import io.twinlog.cluster.AdminResult;
 import io.twinlog.ports.Coverage;
 import io.twinlog.ports.Lane;
 import java.util.List;
@@ -124,7 +124,7 @@ class ResetRacesTest {
     }
 
     /** Returns once the disk log has committed the change, while the memory log can make no progress. */
-    private CompletableFuture<OrderResult> beginChangeButNotInMemory(List<SimulatedNode> next) {
+    private CompletableFuture<AdminResult> beginChangeButNotInMemory(List<SimulatedNode> next) {
         next.forEach(SimulatedNode::start);
         var change = cluster.changeSeats(leader, next);
         stopAtTheInstant(() -> cluster.world().trace().count(Coverage.SEATS_CHANGE_BEGUN) > 0);

@@ -3,9 +3,9 @@ package io.twinlog.simulation;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.cluster.AdminResult;
 import io.twinlog.cluster.ClusterStatus;
 import io.twinlog.cluster.EpochBound;
-import io.twinlog.cluster.OrderResult;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -68,7 +68,7 @@ class RisingEpochsTest {
         left.forEach(OldCopies::startRestored);
         cluster.runFor(2 * SECOND);
 
-        OrderResult refusal = cluster.await(cluster.declareLost(left.getLast(), cluster.nodesExcept(left)));
+        AdminResult refusal = cluster.await(cluster.declareLost(left.getLast(), cluster.nodesExcept(left)));
 
         assertThat(refusal.message()).contains("--epoch-above");
         assertThat(left).noneMatch(SimulatedNode::ready);
@@ -97,7 +97,7 @@ class RisingEpochsTest {
         all.forEach(SimulatedNode::kill);
         all.getFirst().start();
         cluster.runFor(2 * SECOND);
-        OrderResult refusal = cluster.await(cluster.declareLost(all.getFirst(), all.subList(1, 3), EpochBound.HIGHEST));
+        AdminResult refusal = cluster.await(cluster.declareLost(all.getFirst(), all.subList(1, 3), EpochBound.HIGHEST));
         assertThat(refusal.done()).isFalse();
 
         all.forEach(SimulatedNode::start);
@@ -121,7 +121,7 @@ class RisingEpochsTest {
         lost.cutPower();
         cluster.runFor(3 * SECOND);
 
-        OrderResult result = cluster.await(cluster.declareLost(leader, List.of(lost), 1));
+        AdminResult result = cluster.await(cluster.declareLost(leader, List.of(lost), 1));
 
         assertThat(result.done()).as(result.message()).isTrue();
         assertThat(status(leader).epoch()).isOne();

@@ -105,14 +105,14 @@ class SickMachineTest {
             leader.life()
                     .task()
                     .freezeAtClockReadings(
-                            () -> frozenAt.size() == known && frozenAt.add(placeInCheckup()) ? 2 * SECOND : 0);
+                            () -> frozenAt.size() == known && frozenAt.add(placeInHealthCheck()) ? 2 * SECOND : 0);
             run(SECOND / 2);
         }
         assertThat(frozenAt).hasSizeGreaterThan(5);
         assertThat(leaders).containsExactly(leader);
     }
 
-    private static List<String> placeInCheckup() {
+    private static List<String> placeInHealthCheck() {
         return StackWalker.getInstance()
                 .walk(frames -> frames.filter(frame -> frame.getClassName().endsWith(".Checkup"))
                         .map(Object::toString)

@@ -136,7 +136,7 @@ abstract class TamperedCluster {
         MemoryTables tables = node.node().engine().stillMemory().tables();
         StoredRow last = lastRow(tables.table(tableId));
         tables.overwrite(
-                tables.store(node.node().engine().shutGate()).access(), tableId, last.key(), changed(last.value()));
+                tables.store(node.node().engine().stopWorkers()).access(), tableId, last.key(), changed(last.value()));
     }
 
     /** An entry has no value of its own that could be changed, so this adds one for a row that does not exist. */

@@ -13,8 +13,8 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.server.json.Json;
+import io.twinlog.server.json.JsonTransactions;
 import io.twinlog.server.json.Problem;
-import io.twinlog.server.json.Transactions;
 import io.twinlog.simulation.OldCopies;
 import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedCluster;
@@ -36,14 +36,14 @@ class LateJsonAnswerTest {
     @Test
     void aWriteWhoseRowsCannotBeNamedGetsAnErrorWithItsVersion() {
         Twinlog db = cluster.connect();
-        Transactions transactions = new Transactions(db, null);
+        JsonTransactions transactions = new JsonTransactions(db, null);
         cluster.await(db.tables()
                 .createAsync(diskTable("t").key("k", INT64).column("n", INT64).build()));
         cluster.await(transactions.run(INCREMENT));
 
         SimulatedClient process = cluster.clients().getFirst();
         process.openSockets().forEach(socket -> socket.otherEnd().stall(3600 * SECOND));
-        CompletableFuture<Transactions.Answered> call = transactions.run(INCREMENT);
+        CompletableFuture<JsonTransactions.Answered> call = transactions.run(INCREMENT);
         cluster.runFor(MILLISECOND);
         process.task().pause();
         cluster.runFor(50 * MILLISECOND);

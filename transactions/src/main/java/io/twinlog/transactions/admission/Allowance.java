@@ -8,12 +8,12 @@ public final class Allowance {
     /** Each holder leaves as much free as it holds, up to this. */
     private static final long MOST_LEFT_BYTES = 1 << 20;
 
-    private final Pool pool;
-    private final Pool.Account account;
+    private final MemoryPool pool;
+    private final MemoryPool.Account account;
     private final Permit.Place line;
     private boolean permitted;
 
-    public Allowance(Pool pool, Permit oversize) {
+    public Allowance(MemoryPool pool, Permit oversize) {
         this.pool = pool;
         this.account = pool.newAccount();
         this.line = oversize.newPlace();

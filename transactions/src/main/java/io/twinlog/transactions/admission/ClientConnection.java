@@ -9,7 +9,7 @@ public interface ClientConnection {
     void send(Reply reply);
 
     /** Answers an attach. From that answer on, the worker runs the client's calls under the binding. */
-    void bind(Binding binding, Reply.Attached answer);
+    void bind(SessionBinding binding, Reply.Attached answer);
 
     /** True while the client is not taking its replies, or the node has no room for more. */
     boolean congested();

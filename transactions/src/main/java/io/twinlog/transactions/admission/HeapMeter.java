@@ -5,7 +5,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 
 /**
- * One worker's guard against what the {@link Budget} fails to count. It measures what a run allocates, and notices when the
+ * One worker's guard against what the {@link HeapBudget} fails to count. It measures what a run allocates, and notices when the
  * heap is nearly full. Allocation includes garbage and varies with the compiler, so by itself it only makes a run wait for
  * its turn. Only the worker's thread uses it.
  */

@@ -3,7 +3,7 @@ package io.twinlog.transactions.admission;
 import java.util.concurrent.TimeUnit;
 
 /**
- * How much one credential may have inside a {@link Line}'s stage. Nothing overtakes there, so while others use the stage too, that
+ * How much one credential may have inside a {@link AdmissionQueue}'s stage. Nothing overtakes there, so while others use the stage too, that
  * is only as much as passes without a queue. See journal/fair-shares.md.
  */
 final class StageQuota {

@@ -4,7 +4,7 @@ import io.twinlog.protocol.ByteSink;
 import java.util.Arrays;
 
 /**
- * What one worker adds to the memory log in one stay inside the gate. Its transactions come in groups, each of which has
+ * What one worker adds to the memory log without passing a safepoint. Its transactions come in groups, each of which has
  * taken consecutive positions. Other workers' groups may lie between them.
  */
 public final class Batch {

@@ -12,8 +12,8 @@ public final class Counters {
     private final List<LongAdder> failures =
             Stream.generate(LongAdder::new).limit(ErrorCode.values().length).toList();
     private final LongAdder reads = new LongAdder();
-    private final Latencies memoryLatency = new Latencies();
-    private final Latencies diskLatency = new Latencies();
+    private final LatencyHistogram memoryLatency = new LatencyHistogram();
+    private final LatencyHistogram diskLatency = new LatencyHistogram();
     private long memoryCommits;
     private long diskCommits;
     private final LongAdder wounds = new LongAdder();
@@ -29,8 +29,8 @@ public final class Counters {
             long reads,
             long wounds,
             Map<String, Long> failures,
-            Latencies.Totals memoryLatency,
-            Latencies.Totals diskLatency) {}
+            LatencyHistogram.Totals memoryLatency,
+            LatencyHistogram.Totals diskLatency) {}
 
     /** Any thread may call this. */
     public void countReads(int count) {

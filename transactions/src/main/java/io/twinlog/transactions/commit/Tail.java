@@ -64,7 +64,7 @@ public final class Tail {
         return before;
     }
 
-    /** A worker hands its batch to the loop before it leaves the gate. */
+    /** A worker hands its batch to the loop before the next safepoint. */
     public void hand(Batch batch) {
         long weight = weight(batch);
         handed.add(batch);
@@ -144,12 +144,12 @@ public final class Tail {
         return first != NOBODY && first != worker;
     }
 
-    /** The loop calls this with the gate shut, after it has taken a position of its own. */
+    /** The loop calls this at a safepoint, after it has taken a position of its own. */
     public void moveTo(long newPosition) {
         position.set(POSITION, newPosition);
     }
 
-    /** The last position that was taken. Call this on the loop, with the gate shut. */
+    /** The last position that was taken. Call this on the loop, at a safepoint. */
     public long position() {
         return position.get(POSITION);
     }

@@ -4,7 +4,7 @@ import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.storage.memory.KeyedHash;
 import io.twinlog.storage.memory.RowKey;
-import io.twinlog.transactions.commit.Gate;
+import io.twinlog.transactions.commit.Safepoint;
 import io.twinlog.transactions.state.DiskKeys;
 import io.twinlog.transactions.state.Writes;
 import java.util.ArrayDeque;
@@ -76,7 +76,7 @@ final class AbsentKeys {
         final long askedNanos;
 
         @Nullable
-        List<Found> answer;
+        List<FetchResult> answer;
 
         Request(Table table, long askedNanos) {
             this.table = table;
@@ -89,10 +89,10 @@ final class AbsentKeys {
         }
     }
 
-    private final Gate gate;
+    private final Safepoint safepoint;
     private final KeyedHash hasher;
     private final long mostWords;
-    /** The filters that are complete. Workers read them, so they change only at the gate. */
+    /** The filters that are complete. Workers read them, so they change only at a safepoint. */
     private final Int2ObjectHashMap<KeyFilter> complete = new Int2ObjectHashMap<>();
 
     private final Int2ObjectHashMap<Table> tables = new Int2ObjectHashMap<>();
@@ -104,13 +104,13 @@ final class AbsentKeys {
     private long notBeforeNanos = Long.MIN_VALUE;
     private long words;
 
-    AbsentKeys(Gate gate, KeyedHash hasher, long mostBytes) {
-        this.gate = gate;
+    AbsentKeys(Safepoint safepoint, KeyedHash hasher, long mostBytes) {
+        this.safepoint = safepoint;
         this.hasher = hasher;
         this.mostWords = Math.max(1, mostBytes / Long.BYTES);
     }
 
-    /** Returns true only if the table has no such row. The caller must be inside the gate. */
+    /** Returns true only if the table has no such row. The caller must be in a batch. */
     boolean rulesOut(int tableId, RowKey key) {
         KeyFilter filter = complete.get(tableId);
         return filter != null
@@ -144,7 +144,7 @@ final class AbsentKeys {
         }
     }
 
-    /** Takes note of a published write. The gate must be shut. */
+    /** Takes note of a published write. Call this at a safepoint. */
     void follow(Writes write) {
         Table table = tables.get(write.tableId());
         KeyFilter filter = table == null ? null : table.filter;
@@ -170,7 +170,7 @@ final class AbsentKeys {
         }
     }
 
-    /** Forgets everything, because writes may have been missed. The gate must be shut. */
+    /** Forgets everything, because writes may have been missed. Call this at a safepoint. */
     void clear() {
         byAge.forEach(this::drop);
         byAge.clear();
@@ -179,7 +179,7 @@ final class AbsentKeys {
 
     private void drop(Table table) {
         if (complete.containsKey(table.id)) {
-            gate.shut();
+            safepoint.stopWorkers();
             complete.remove(table.id);
         }
         words -= table.filter == null ? 0 : table.filter.wordCount();
@@ -196,7 +196,7 @@ final class AbsentKeys {
         Request last = request;
         if (last != null && (last.answer != null || nowNanos - last.askedNanos > PATIENCE_NANOS)) {
             request = null;
-            Found page = last.answer == null || last.answer.isEmpty() ? null : last.answer.getFirst();
+            FetchResult page = last.answer == null || last.answer.isEmpty() ? null : last.answer.getFirst();
             if (page != null && page.oldest() >= last.table.publishedAtStart && page.newest() <= published) {
                 take(last.table, page);
             } else {
@@ -213,7 +213,7 @@ final class AbsentKeys {
         byte[] from = table.next != null ? table.next : begin(table, published);
         Request asked = new Request(table, nowNanos);
         request = asked;
-        Wanted wanted = new Wanted(from, DiskKeys.tableStart(table.id + 1), PAGE_ROWS);
+        FetchRequest wanted = new FetchRequest(from, DiskKeys.tableStart(table.id + 1), PAGE_ROWS);
         reader.fetch(List.of(wanted), asked, answer -> asked.answer = answer);
         return Long.MAX_VALUE;
     }
@@ -232,7 +232,7 @@ final class AbsentKeys {
         return table.next;
     }
 
-    private void take(Table table, Found page) {
+    private void take(Table table, FetchResult page) {
         KeyFilter filter = Objects.requireNonNull(table.filter);
         List<StoredRow> rows = page.page().rows();
         for (StoredRow row : rows) {
@@ -252,7 +252,7 @@ final class AbsentKeys {
             drop(table);
             table.wantedWords = Math.toIntExact(load / BEST_KEYS_PER_WORD);
         } else {
-            gate.shut();
+            safepoint.stopWorkers();
             complete.put(table.id, filter);
             table.next = null;
             table.credit = 0;

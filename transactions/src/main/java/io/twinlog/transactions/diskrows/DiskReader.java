@@ -26,7 +26,7 @@ public interface DiskReader {
     }
 
     /** May answer with only some of what is wanted, or none, or never. It does not call back before it returns. */
-    void fetch(List<Wanted> wanted, Asker asker, Consumer<List<Found>> done);
+    void fetch(List<FetchRequest> wanted, Asker asker, Consumer<List<FetchResult>> done);
 
     /** About how long a new fetch would wait before it is begun. */
     long waitNanos();

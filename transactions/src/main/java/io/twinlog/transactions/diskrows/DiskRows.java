@@ -10,7 +10,7 @@ import io.twinlog.storage.memory.KeyedHash;
 import io.twinlog.storage.memory.MemoryStore;
 import io.twinlog.storage.memory.RowKey;
 import io.twinlog.storage.memory.TableAccess;
-import io.twinlog.transactions.commit.Gate;
+import io.twinlog.transactions.commit.Safepoint;
 import io.twinlog.transactions.state.DiskKeys;
 import io.twinlog.transactions.state.PublishedRows;
 import io.twinlog.transactions.state.Writes;
@@ -34,7 +34,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     /** Recent writes are kept this long after they reach the store, for the sake of fetches that began before. */
     private static final long TRIM_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** The cache changes only at the gate, so fetched rows wait up to this long for something else to shut it. */
+    /** The cache changes only at a safepoint, so fetched rows wait up to this long for something else to need one. */
     private static final long CACHE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** A request that fetches more rows at once is taken for a bulk load, whose new rows would push all others out. */
@@ -51,7 +51,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     private final MemoryStore store;
     private final PrefixCache prefixes;
     private final AbsentKeys absentKeys;
-    private final Holds holds = new Holds();
+    private final WritePins holds = new WritePins();
     private final RowCache cache;
     private final RecentWrites recent;
     private long cacheBytes;
@@ -59,12 +59,12 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     /** What the store may reserve beyond a quarter more than its budget. */
     private static final long SLACK_BYTES = 16 << 20;
 
-    private final Gate gate;
+    private final Safepoint safepoint;
     private final ByteSink storeKey = new ByteSink();
     private final LongAdder misses = new LongAdder();
 
     /** Rows and prefixes on their way into the cache, by their keys. Readers use them meanwhile. */
-    private final Map<ByteBuffer, Found> toCache = new ConcurrentHashMap<>();
+    private final Map<ByteBuffer, FetchResult> toCache = new ConcurrentHashMap<>();
 
     private final UnreadIndexes unread = new UnreadIndexes();
 
@@ -79,12 +79,12 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     private volatile long fetchWaitNanos;
 
     /** @param cacheBytes shared with the recent writes, which may take up to three quarters of it from the cache */
-    public DiskRows(Gate gate, long hashSeed, long cacheBytes, long maxRecentBytes) {
-        this.gate = gate;
+    public DiskRows(Safepoint safepoint, long hashSeed, long cacheBytes, long maxRecentBytes) {
+        this.safepoint = safepoint;
         this.store = new MemoryStore(hashSeed);
         this.cache = new RowCache(store, hashSeed, cacheBytes);
         this.prefixes = new PrefixCache(cache);
-        this.absentKeys = new AbsentKeys(gate, store.hasher(), Math.min(FILTER_BYTES, cacheBytes / 4));
+        this.absentKeys = new AbsentKeys(safepoint, store.hasher(), Math.min(FILTER_BYTES, cacheBytes / 4));
         this.recent = new RecentWrites(store, maxRecentBytes);
         this.cacheBytes = cacheBytes;
         this.maxRecentBytes = maxRecentBytes;
@@ -99,13 +99,13 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         return cache.usedBytes();
     }
 
-    /** The loop alone changes the cache, so it can read it while the gate is open. */
+    /** The loop alone changes the cache, so it can read it while the workers run. */
     public CachedKeys cachedKeys(CachedKeys.Cursor cursor) {
         return cache.keysFrom(cursor);
     }
 
     /** Picks out the rows and prefixes that another node has cached and this one has not. */
-    public List<Wanted> uncached(CachedKeys page) {
+    public List<FetchRequest> uncached(CachedKeys page) {
         return page.keys().stream()
                 .filter(key -> !cache.holds(page.cacheTable(), key))
                 .map(key -> PrefixCache.wantedFor(page.cacheTable(), key))
@@ -122,7 +122,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     }
 
     /** For when rows may have come from a disk that is wrong. */
-    public void forgetCached(Gate.Shut shut) {
+    public void forgetCached(Safepoint.Stopped stopped) {
         cache.clear();
         absentKeys.clear();
         toCache.clear();
@@ -131,7 +131,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     }
 
     @Override
-    public void restartAt(Gate.Shut shut, long diskIndex) {
+    public void restartAt(Safepoint.Stopped stopped, long diskIndex) {
         cache.clear();
         absentKeys.clear();
         recent.restartAt(diskIndex);
@@ -141,12 +141,12 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     }
 
     @Override
-    public void followSchema(Gate.Shut shut, Schema schema) {
+    public void followSchema(Safepoint.Stopped stopped, Schema schema) {
         unread.follow(schema);
     }
 
     @Override
-    public void publish(Gate.Shut shut, long diskIndex, Writes writes) {
+    public void publish(Safepoint.Stopped stopped, long diskIndex, Writes writes) {
         published = diskIndex;
         while (writes.next()) {
             // A longer key is the delete of an index entry that was too long ever to be stored.
@@ -172,7 +172,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     public void setBudget(long bytes) {
         if (bytes != cacheBytes) {
             if (cache.usedBytes() > Math.max(bytes / 4, bytes - recent.bytes())) {
-                gate.shut();
+                safepoint.stopWorkers();
             }
             cacheBytes = bytes;
             recent.setMaxBytes(Math.min(maxRecentBytes, bytes * 3 / 4));
@@ -180,7 +180,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
             // Compact at once when the budget has fallen. The memory tables can grow faster than one step in each pass
             // would free room for them.
             while (store.reservedBytes() > bytes + bytes / 4 + SLACK_BYTES && store.needsMaintenance()) {
-                gate.shut();
+                safepoint.stopWorkers();
                 var _ = store.maintain();
             }
         }
@@ -207,7 +207,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         }
         if (!toCache.isEmpty()) {
             cacheByNanos = Math.min(cacheByNanos, nowNanos + CACHE_DELAY_NANOS);
-            if (gate.isShut() || nowNanos >= cacheByNanos || toCacheBytes >= CACHED_AT_ONCE_BYTES) {
+            if (safepoint.isStopped() || nowNanos >= cacheByNanos || toCacheBytes >= CACHED_AT_ONCE_BYTES) {
                 fillCache();
             }
         }
@@ -218,15 +218,15 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         return next == Long.MAX_VALUE ? next : next - nowNanos;
     }
 
-    /** It seldom shuts the gate, since whatever adds recent writes does that anyway. Returns true to go on at once. */
+    /** It seldom stops the workers, since whatever adds recent writes does that anyway. Returns true to go on at once. */
     private boolean trim(long nowNanos) {
         boolean crowded = recent.bytes() > recent.maxBytes() / 4;
         long through = crowded ? trimThrough : Math.min(trimThrough, heldThrough);
         boolean canForget = recent.canForgetThrough(through);
         forgetByNanos = canForget ? Math.min(forgetByNanos, nowNanos + TRIM_PERIOD_NANOS) : Long.MAX_VALUE;
         boolean urgent = (canForget && (crowded || nowNanos >= forgetByNanos)) || store.needsMaintenance();
-        if (urgent || (canForget && gate.isShut())) {
-            gate.shut();
+        if (urgent || (canForget && safepoint.isStopped())) {
+            safepoint.stopWorkers();
             recent.forgetSomeThrough(through);
             shareBudget();
             var _ = store.maintain();
@@ -235,7 +235,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     }
 
     /** Keeps the recent writes that this request's fetches will need, unless they take too much room. */
-    Holds.Hold beginFetch(DiskReader.Asker asker, long nowNanos) {
+    WritePins.Hold beginFetch(DiskReader.Asker asker, long nowNanos) {
         long through = asker.firstFetchAfter(trimThrough);
         heldThrough = Math.min(heldThrough, through);
         return holds.beginFetch(through, nowNanos);
@@ -247,8 +247,8 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     }
 
     private void fillCache() {
-        gate.shut();
-        for (Found found : toCache.values()) {
+        safepoint.stopWorkers();
+        for (FetchResult found : toCache.values()) {
             if (isUsable(found)) {
                 byte[] to = found.wanted().to();
                 if (to == null) {
@@ -299,7 +299,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         DiskKeys.beginRow(out, tableId).writeRaw(key, offset, length);
     }
 
-    /** One thread's way to read the rows. It changes nothing, so any number may read inside the gate with no latches. */
+    /** One thread's way to read the rows. It changes nothing, so any number may read between safepoints with no latches. */
     public final class Reader {
         private final TableAccess access = store.newAccess(TableAccess.Mode.READING);
         private final ByteSink wantedKey = new ByteSink();
@@ -326,7 +326,8 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         }
 
         /** Appends the row and returns its length, or {@link Writes#NONE} if there is none or it has to be fetched. */
-        public int get(int tableId, RowKey key, @Nullable Fetched fetched, List<Wanted> missed, ByteSink out) {
+        public int get(
+                int tableId, RowKey key, @Nullable FetchedRows fetched, List<FetchRequest> missed, ByteSink out) {
             int length = cache.get(access, tableId, key, out);
             if (length != RowCache.UNKNOWN) {
                 return length;
@@ -334,15 +335,16 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
             return absentKeys.rulesOut(tableId, key) ? Writes.NONE : getUncached(tableId, key, fetched, missed, out);
         }
 
-        private int getUncached(int tableId, RowKey key, @Nullable Fetched fetched, List<Wanted> missed, ByteSink out) {
+        private int getUncached(
+                int tableId, RowKey key, @Nullable FetchedRows fetched, List<FetchRequest> missed, ByteSink out) {
             setStoreKey(wantedKey, tableId, key.array(), key.offset(), key.length());
             int at = out.size();
             int length = recent.get(access, new RowKey(wantedKey.array(), 0, wantedKey.size()), out);
             if (length == RowCache.UNKNOWN) {
                 byte[] wanted = wantedKey.toByteArray();
-                Found found = usable(fetched == null ? null : fetched.row(wanted), wanted, null);
+                FetchResult found = usable(fetched == null ? null : fetched.row(wanted), wanted, null);
                 if (found == null) {
-                    missed.add(new Wanted(wanted, null, 1));
+                    missed.add(new FetchRequest(wanted, null, 1));
                     misses.increment();
                     return Writes.NONE;
                 }
@@ -367,8 +369,8 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                 byte @Nullable [] to,
                 boolean descending,
                 int rows,
-                @Nullable Fetched fetched,
-                List<Wanted> missed,
+                @Nullable FetchedRows fetched,
+                List<FetchRequest> missed,
                 IntConsumer onDeleted) {
             RowChanges.Source cached =
                     !descending && PrefixCache.isPrefix(from, to) ? prefixes.get(access, tableId, from) : null;
@@ -377,7 +379,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
             }
             byte[] start = DiskKeys.row(tableId, from);
             byte[] end = to == null ? DiskKeys.tableStart(tableId + 1) : DiskKeys.row(tableId, to);
-            Wanted first = descending ? new Wanted(end, start, rows) : new Wanted(start, end, rows);
+            FetchRequest first = descending ? new FetchRequest(end, start, rows) : new FetchRequest(start, end, rows);
             RowChanges.Cursor changes = recent.between(access, start, end, descending);
             RowChanges.Cursor counted = after -> {
                 RowChanges.Change next = changes.after(after);
@@ -394,13 +396,13 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         }
 
         private boolean scanFetched(
-                Wanted first,
+                FetchRequest first,
                 byte[] end,
-                @Nullable Fetched fetched,
-                List<Wanted> missed,
+                @Nullable FetchedRows fetched,
+                List<FetchRequest> missed,
                 Predicate<StoredRow> consumer) {
-            for (Wanted wanted = first; ; ) {
-                Found found = usable(fetched == null ? null : fetched.range(wanted), wanted.from(), end);
+            for (FetchRequest wanted = first; ; ) {
+                FetchResult found = usable(fetched == null ? null : fetched.range(wanted), wanted.from(), end);
                 if (found == null) {
                     missed.add(wanted);
                     return false;
@@ -416,17 +418,17 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                 // Recent deletes can hide whole pages, so each further page is larger.
                 int rows = Math.min(Limits.SCAN_ROWS, Math.max(wanted.rows(), 8) * 4);
                 byte[] last = found.page().rows().getLast().key();
-                wanted = new Wanted(Store.descends(first.from(), end) ? last : Keys.successor(last), end, rows);
+                wanted = new FetchRequest(Store.descends(first.from(), end) ? last : Keys.successor(last), end, rows);
             }
         }
     }
 
     /** What the request has fetched itself, or else what another has that is not yet in the cache. */
-    private @Nullable Found usable(@Nullable Found own, byte[] from, byte @Nullable [] to) {
+    private @Nullable FetchResult usable(@Nullable FetchResult own, byte[] from, byte @Nullable [] to) {
         if (own != null && isUsable(own)) {
             return own;
         }
-        Found other = toCache.get(ByteBuffer.wrap(from));
+        FetchResult other = toCache.get(ByteBuffer.wrap(from));
         return other != null && Arrays.equals(other.wanted().to(), to) && isUsable(other) ? other : null;
     }
 
@@ -434,10 +436,10 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
      * What is usable of a fetch, which also goes into the cache. If nothing is, the store must first catch up, or be
      * caught up with.
      */
-    List<Found> accept(List<Found> results, boolean forRequest) {
+    List<FetchResult> accept(List<FetchResult> results, boolean forRequest) {
         boolean bulk = forRequest && results.size() > BULK_ROWS && cache.usedBytes() > cacheBytes / 4;
-        List<Found> usable = results.stream().filter(this::isUsable).toList();
-        for (Found found : usable) {
+        List<FetchResult> usable = results.stream().filter(this::isUsable).toList();
+        for (FetchResult found : usable) {
             boolean isRow = found.wanted().to() == null;
             boolean absent = isRow && found.page().rows().isEmpty();
             if (absent) {
@@ -452,7 +454,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     }
 
     /** Whether the recent writes, laid over this, give the rows as published. */
-    public boolean isUsable(Found found) {
+    public boolean isUsable(FetchResult found) {
         return recent.floor() <= found.oldest() && found.newest() <= published && unread.areAllIn(found);
     }
 

@@ -25,12 +25,12 @@ public final class Fetcher {
     }
 
     /** The callback gets what is of use, which may be nothing. It may never come, so the caller keeps its own deadline. */
-    public void fetch(List<Wanted> missed, DiskReader.Asker asker, Consumer<List<Found>> done) {
-        Holds.Hold hold = rows.beginFetch(asker, clock.nowNanos());
+    public void fetch(List<FetchRequest> missed, DiskReader.Asker asker, Consumer<List<FetchResult>> done) {
+        WritePins.Hold hold = rows.beginFetch(asker, clock.nowNanos());
         reader.fetch(missed, asker, found -> {
             hold.endFetch(clock.nowNanos());
             // The rows go into the cache even if the request has ended, so that a retry finds them.
-            List<Found> usable = rows.accept(found, asker instanceof Fetched);
+            List<FetchResult> usable = rows.accept(found, asker instanceof FetchedRows);
             if (asker.isAbandoned()) {
                 return;
             }

@@ -30,14 +30,16 @@ final class PrefixCache {
     }
 
     /** What to fetch for a key of the row cache, which is a row's or a prefix. */
-    static Wanted wantedFor(int cacheTable, byte[] key) {
+    static FetchRequest wantedFor(int cacheTable, byte[] key) {
         byte[] from = DiskKeys.row(cacheTable < 0 ? ~cacheTable : cacheTable, key);
-        return cacheTable < 0 ? new Wanted(from, Keys.endOfPrefix(from), USUAL_ROWS) : new Wanted(from, null, 1);
+        return cacheTable < 0
+                ? new FetchRequest(from, Keys.endOfPrefix(from), USUAL_ROWS)
+                : new FetchRequest(from, null, 1);
     }
 
     /** Whether this holds every row of a prefix, and is small enough to keep. */
-    static boolean canKeep(Found found) {
-        Wanted wanted = found.wanted();
+    static boolean canKeep(FetchResult found) {
+        FetchRequest wanted = found.wanted();
         return isPrefix(wanted.from(), wanted.to()) && !found.page().more() && found.bytes() <= MOST_BYTES;
     }
 

@@ -60,26 +60,28 @@ public final class StoreReader implements DiskReader {
         int room();
 
         /** Always calls back, soon but not at once, with whichever of them it got. */
-        void get(List<Wanted> rows, Consumer<Map<Wanted, Found>> done);
+        void get(List<FetchRequest> rows, Consumer<Map<FetchRequest, FetchResult>> done);
     }
 
     private static final class Fetch {
-        final List<Found> found = new ArrayList<>();
+        final List<FetchResult> found = new ArrayList<>();
         final Asker asker;
-        final Consumer<List<Found>> done;
+        final Consumer<List<FetchResult>> done;
         int left;
         long bytes;
 
-        Fetch(int left, Asker asker, Consumer<List<Found>> done) {
+        Fetch(int left, Asker asker, Consumer<List<FetchResult>> done) {
             this.left = left;
             this.asker = asker;
             this.done = done;
         }
     }
 
-    private record Item(Fetch fetch, Wanted wanted) {
-        Wanted trial() {
-            return trialRows(wanted) == wanted.rows() ? wanted : new Wanted(wanted.from(), wanted.to(), TRIAL_ROWS);
+    private record Item(Fetch fetch, FetchRequest wanted) {
+        FetchRequest trial() {
+            return trialRows(wanted) == wanted.rows()
+                    ? wanted
+                    : new FetchRequest(wanted.from(), wanted.to(), TRIAL_ROWS);
         }
 
         boolean isAnsweredByTrial(Store.Page page) {
@@ -141,7 +143,7 @@ public final class StoreReader implements DiskReader {
     private final Relief relief;
     private final Line shortFetches = new Line(READS_IN_FLIGHT);
     private final Line longFetches = new Line(LONG_READS_IN_FLIGHT);
-    private final LineGauge gauge = new LineGauge();
+    private final QueueDelayEstimator gauge = new QueueDelayEstimator();
     private long loads;
     private long standingSinceNanos = Long.MAX_VALUE;
     private long unfinishedBytes;
@@ -154,9 +156,9 @@ public final class StoreReader implements DiskReader {
     }
 
     @Override
-    public void fetch(List<Wanted> wanted, Asker asker, Consumer<List<Found>> done) {
+    public void fetch(List<FetchRequest> wanted, Asker asker, Consumer<List<FetchResult>> done) {
         long rows = 0;
-        for (Wanted one : wanted) {
+        for (FetchRequest one : wanted) {
             rows += trialRows(one);
         }
         Line line = rows <= SHORT_FETCH_ROWS ? shortFetches : longFetches;
@@ -170,7 +172,7 @@ public final class StoreReader implements DiskReader {
         }
     }
 
-    private static int trialRows(Wanted wanted) {
+    private static int trialRows(FetchRequest wanted) {
         return wanted.rows() <= SHORT_FETCH_ROWS ? wanted.rows() : TRIAL_ROWS;
     }
 
@@ -212,12 +214,12 @@ public final class StoreReader implements DiskReader {
         }
         helper.get(items.stream().map(Item::trial).toList(), answers -> {
             for (Item item : items) {
-                Found found = answers.get(item.trial());
+                FetchResult found = answers.get(item.trial());
                 if (found == null) {
                     queue.addFirst(item);
                     gauge.countStarted(-1);
                 } else if (item.isAnsweredByTrial(found.page())) {
-                    finish(item.fetch, new Found(item.wanted, found.page(), found.oldest(), found.newest()));
+                    finish(item.fetch, new FetchResult(item.wanted, found.page(), found.oldest(), found.newest()));
                 } else {
                     moveToLongLine(item);
                 }
@@ -253,7 +255,7 @@ public final class StoreReader implements DiskReader {
 
     private void startReads(Line line) {
         while (line.hasNext()) {
-            Wanted first = line.queue.getFirst().wanted;
+            FetchRequest first = line.queue.getFirst().wanted;
             byte[] to = first.to();
             if (!needsMore(line.queue.getFirst().fetch)) {
                 finish(line.queue.removeFirst().fetch, null);
@@ -302,7 +304,7 @@ public final class StoreReader implements DiskReader {
     }
 
     /** Ends one item of the fetch. */
-    private void finish(Fetch fetch, @Nullable Found found) {
+    private void finish(Fetch fetch, @Nullable FetchResult found) {
         if (found != null) {
             long bytes = found.bytes();
             fetch.found.add(found);
@@ -338,7 +340,7 @@ public final class StoreReader implements DiskReader {
             }
             for (int i = 0; i < answered; i++) {
                 Item item = items.get(i);
-                finish(item.fetch, new Found(item.wanted, pages.get(i), oldest, state.settledThrough()));
+                finish(item.fetch, new FetchResult(item.wanted, pages.get(i), oldest, state.settledThrough()));
             }
         }
     }

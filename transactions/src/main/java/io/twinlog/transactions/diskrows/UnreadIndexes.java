@@ -7,7 +7,7 @@ import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Nothing reads an index while it is built, unless it is unique. So its entries are left out of the recent writes, and a
- * later fetch counts only if the table store had them all. It changes only at the gate.
+ * later fetch counts only if the table store had them all. It changes only at a safepoint.
  */
 final class UnreadIndexes {
     private final IntHashSet building = new IntHashSet();
@@ -41,7 +41,7 @@ final class UnreadIndexes {
         return false;
     }
 
-    boolean areAllIn(Found found) {
+    boolean areAllIn(FetchResult found) {
         return skippedThrough.isEmpty() || skippedThrough.get(found.wanted().tableId()) <= found.oldest();
     }
 

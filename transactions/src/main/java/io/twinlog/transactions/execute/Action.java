@@ -5,16 +5,16 @@ import io.twinlog.protocol.Limits;
 
 /** A compiled {@link Step}. */
 interface Action {
-    void run(Frame frame, Workspace workspace, ByteSink result);
+    void run(CallFrame frame, Workspace workspace, ByteSink result);
 
-    record Branch(Check check, Action[] then, Action[] otherwise) implements Action {
+    record Branch(CompiledCondition check, Action[] then, Action[] otherwise) implements Action {
         @Override
-        public void run(Frame frame, Workspace workspace, ByteSink result) {
-            runAll(Check.holds(check, frame) ? then : otherwise, frame, workspace, result);
+        public void run(CallFrame frame, Workspace workspace, ByteSink result) {
+            runAll(CompiledCondition.holds(check, frame) ? then : otherwise, frame, workspace, result);
         }
     }
 
-    static void runAll(Action[] actions, Frame frame, Workspace workspace, ByteSink result) {
+    static void runAll(Action[] actions, CallFrame frame, Workspace workspace, ByteSink result) {
         for (Action action : actions) {
             // Most steps are of these two kinds. Naming their classes lets the JIT compiler inline the call.
             if (action instanceof RowAction row) {

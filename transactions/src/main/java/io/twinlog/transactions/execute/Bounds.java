@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
 record Bounds(
         Table table,
         boolean ordered,
-        Key prefix,
-        Key from,
-        Key to,
-        Key after,
+        CompiledKey prefix,
+        CompiledKey from,
+        CompiledKey to,
+        CompiledKey after,
         @Nullable ColumnValue startsWith,
         boolean descending) {
     Bounds {
@@ -28,7 +28,7 @@ record Bounds(
         }
     }
 
-    KeyRange range(Frame frame) {
+    KeyRange range(CallFrame frame) {
         if (!ordered && prefix.length() == 0) {
             return KeyRange.whole(table, after.length() == 0 ? null : after.bytes(frame));
         }
@@ -54,7 +54,7 @@ record Bounds(
     }
 
     /** The prefix, and then the text as a whole column. Locks need a lower bound of whole columns. */
-    private byte[] startOf(ColumnValue text, Frame frame) {
+    private byte[] startOf(ColumnValue text, CallFrame frame) {
         ByteSink start = new ByteSink().writeRaw(prefix.bytes(frame));
         int at = text.evaluate(frame);
         if (frame.tag(at) == Values.NULL) {

@@ -18,7 +18,7 @@ record CheckAction(int argument, int steps) implements Action {
             ErrorCode.CONFLICT.failure("something that the transaction read has changed");
 
     @Override
-    public void run(Frame frame, Workspace workspace, ByteSink result) {
+    public void run(CallFrame frame, Workspace workspace, ByteSink result) {
 
         // A run that has missed a disk row will be repeated anyway. It goes on unchecked, so that it finds its other
         // misses too.
@@ -31,7 +31,7 @@ record CheckAction(int argument, int steps) implements Action {
     }
 
     /** A client of protocol version 4 knows no history. */
-    private boolean holds(Frame frame, Schema schema, ByteSink result) {
+    private boolean holds(CallFrame frame, Schema schema, ByteSink result) {
         int size = result.size();
         if (frame.isFingerprintOf(argument, Fingerprint.addSchema(result, schema))) {
             return true;

@@ -25,12 +25,12 @@ final class ColumnValue {
     }
 
     /** Returns the offset of a value of the column's type, or of a null where the column allows one. */
-    int evaluate(Frame frame) {
+    int evaluate(CallFrame frame) {
         int offset = Operand.valueOf(operand, frame);
         int found = frame.tag(offset);
         if (found == tag) {
             return offset;
-        } else if (offset == Frame.EMPTY && tag == Values.BYTES) {
+        } else if (offset == CallFrame.EMPTY && tag == Values.BYTES) {
             return frame.addEmptyBytes();
         }
         checkType(found);
@@ -40,7 +40,7 @@ final class ColumnValue {
     }
 
     /** Like {@link #evaluate}, but for a comparison, which an int64 enters as it is and not as the nearest double. */
-    int evaluateExactly(Frame frame) {
+    int evaluateExactly(CallFrame frame) {
         if (tag != Values.DOUBLE) {
             return evaluate(frame);
         }

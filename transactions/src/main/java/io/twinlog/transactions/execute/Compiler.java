@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a program's names into tables and slots, and reports all that is wrong with it whatever its arguments. */
 final class Compiler {
-    private static final Key NO_COLUMNS = new Key(new ColumnValue[0], null, false, Frame.NO_MEMO);
+    private static final CompiledKey NO_COLUMNS = new CompiledKey(new ColumnValue[0], null, false, CallFrame.NO_MEMO);
 
     // What a plan takes of the heap for an index of one of its tables, or for a hint. Neither shows in the program.
     private static final int INDEX_BYTES = 192;
@@ -51,8 +51,8 @@ final class Compiler {
     private final List<@Nullable Table> rowTables = new ArrayList<>();
 
     private final List<KeyHints.Hint> hints = new ArrayList<>();
-    private final List<Key> memoized = new ArrayList<>();
-    private final Map<Integer, Indexes> indexes = new HashMap<>();
+    private final List<CompiledKey> memoized = new ArrayList<>();
+    private final Map<Integer, IndexMaintainer> indexes = new HashMap<>();
 
     /** Steps from this number on cannot be referred to by what is being compiled. */
     private int visibleSteps;
@@ -90,7 +90,7 @@ final class Compiler {
                 .map(step -> step instanceof Step.Check check ? compiler.checkAction(check) : compiler.action(step))
                 .toArray(Action[]::new);
         int earlyKeys = 0;
-        for (Key key : compiler.memoized) {
+        for (CompiledKey key : compiler.memoized) {
             earlyKeys |= key.isKnownEarly() ? 1 << key.memo() : 0;
         }
         long counted = ProgramWeight.ofSteps(program.steps()) + compiler.schemaBytes;
@@ -166,7 +166,7 @@ final class Compiler {
         step.values().keySet().forEach(table::slotOf);
         ColumnValue[] keyColumns = new ColumnValue[table.keyColumns()];
         Arrays.setAll(keyColumns, slot -> required(table, table.columnAt(slot).name(), step.values(), "the key"));
-        Key key = key(table, keyColumns);
+        CompiledKey key = key(table, keyColumns);
         hint(number, rows, key, takesHints() && dropsEntries(table, step));
         Step.RowOperation operation = step.operation();
         boolean setsColumns = step.writes() && operation != Step.RowOperation.DELETE;
@@ -229,10 +229,10 @@ final class Compiler {
                                 || (step.values().containsKey(name) && table.slotOf(name) >= table.keyColumns()));
     }
 
-    private Indexes indexesOf(Table table) {
+    private IndexMaintainer indexesOf(Table table) {
         return indexes.computeIfAbsent(table.id(), _ -> {
             schemaBytes += (long) INDEX_BYTES * table.indexes().size();
-            return new Indexes(table);
+            return new IndexMaintainer(table);
         });
     }
 
@@ -240,7 +240,7 @@ final class Compiler {
         return hints.size() < KeyHints.MOST;
     }
 
-    private void hint(int step, TableRef table, Key key, boolean dropsEntries) {
+    private void hint(int step, TableRef table, CompiledKey key, boolean dropsEntries) {
         if (takesHints()) {
             hints.add(new KeyHints.Hint(checks, step, table, key, dropsEntries));
             schemaBytes += step == KeyHints.NO_STEP ? HINT_BYTES : 0;
@@ -281,7 +281,7 @@ final class Compiler {
         if (index != null) {
             checkReady(table, index);
         }
-        Key after = leading(table, order, step.after(), Map.of());
+        CompiledKey after = leading(table, order, step.after(), Map.of());
         if (after.length() > 0 && after.length() < order.size()) {
             throw bad(number, "to continue a scan, give all of the columns " + String.join(", ", order));
         }
@@ -294,7 +294,8 @@ final class Compiler {
                 after,
                 startsWith(number, step, table, order),
                 step.selection().descending());
-        Key start = bounds.after().length() > 0 ? after : bounds.from().length() > 0 ? bounds.from() : bounds.prefix();
+        CompiledKey start =
+                bounds.after().length() > 0 ? after : bounds.from().length() > 0 ? bounds.from() : bounds.prefix();
         TableRef scanned = index == null ? TableRef.of(table) : TableRef.of(table, index);
         if (start.length() > 0 && !scanned.onDisk()) {
             hint(number, scanned, start, false);
@@ -341,7 +342,7 @@ final class Compiler {
         filtered = table;
         terms = 0;
         filterLiterals.truncate(0);
-        Check check = check(where);
+        CompiledCondition check = check(where);
         filtered = null;
         return new RowFilter(
                 number,
@@ -370,7 +371,7 @@ final class Compiler {
 
     private Action deletePrefix(int number, Step.DeletePrefix step) {
         Table table = schema.table(step.table());
-        Key prefix = leading(table, table.definition().key(), step.prefix(), Map.of());
+        CompiledKey prefix = leading(table, table.definition().key(), step.prefix(), Map.of());
         if (prefix.length() > 0) {
             hint(number, TableRef.of(table), prefix, false);
         }
@@ -381,7 +382,7 @@ final class Compiler {
     }
 
     /** The given columns, which with those of the prefix must be the first of this order. */
-    private Key leading(
+    private CompiledKey leading(
             Table table, List<String> order, Map<String, Expression> given, Map<String, Expression> prefix) {
         if (given.isEmpty()) {
             return NO_COLUMNS;
@@ -403,18 +404,18 @@ final class Compiler {
     }
 
     /** No step runs twice, so a key that is made from an earlier step's row stays the same for the rest of the run too. */
-    private Key key(Table table, ColumnValue[] columns) {
+    private CompiledKey key(Table table, ColumnValue[] columns) {
         boolean onDisk = TableRef.of(table).onDisk();
         KeyedHash hasher = onDisk ? diskHasher : table.definition().ordered() ? null : memoryHasher;
         return key(columns, hasher, onDisk);
     }
 
-    private Key key(ColumnValue[] columns, @Nullable KeyedHash hasher, boolean onDisk) {
-        boolean memoize = memoized.size() < Frame.MEMOS;
-        Key key = new Key(columns, hasher, onDisk, memoize ? memoized.size() : Frame.NO_MEMO);
-        for (Key earlier : memoized) {
+    private CompiledKey key(ColumnValue[] columns, @Nullable KeyedHash hasher, boolean onDisk) {
+        boolean memoize = memoized.size() < CallFrame.MEMOS;
+        CompiledKey key = new CompiledKey(columns, hasher, onDisk, memoize ? memoized.size() : CallFrame.NO_MEMO);
+        for (CompiledKey earlier : memoized) {
             if (earlier.isSameAs(key) && (earlier.memo() >= firstMemo || key.isKnownEarly())) {
-                return new Key(columns, hasher, onDisk, earlier.memo());
+                return new CompiledKey(columns, hasher, onDisk, earlier.memo());
             }
         }
         if (memoize) {
@@ -488,24 +489,25 @@ final class Compiler {
         };
     }
 
-    private Check check(Condition condition) {
+    private CompiledCondition check(Condition condition) {
         terms++;
         return switch (condition) {
-            case Condition.Found found -> new Check.Found(earlier(found.step()));
+            case Condition.Found found -> new CompiledCondition.Found(earlier(found.step()));
             case Condition.Compare compare -> {
                 if (compare.relation() == Condition.Relation.STARTS_WITH) {
                     requireLevel5();
                 }
-                yield new Check.Compare(operand(compare.left()), compare.relation(), operand(compare.right()));
+                yield new CompiledCondition.Compare(
+                        operand(compare.left()), compare.relation(), operand(compare.right()));
             }
-            case Condition.Not not -> new Check.Not(check(not.condition()));
-            case Condition.All all -> new Check.ShortCircuit(checks(all.conditions()), false);
-            case Condition.Any any -> new Check.ShortCircuit(checks(any.conditions()), true);
+            case Condition.Not not -> new CompiledCondition.Not(check(not.condition()));
+            case Condition.All all -> new CompiledCondition.ShortCircuit(checks(all.conditions()), false);
+            case Condition.Any any -> new CompiledCondition.ShortCircuit(checks(any.conditions()), true);
         };
     }
 
-    private Check[] checks(List<Condition> conditions) {
-        return conditions.stream().map(this::check).toArray(Check[]::new);
+    private CompiledCondition[] checks(List<Condition> conditions) {
+        return conditions.stream().map(this::check).toArray(CompiledCondition[]::new);
     }
 
     private int earlier(int step) {

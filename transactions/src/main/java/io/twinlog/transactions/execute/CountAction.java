@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record CountAction(ScanAction scan, int limit) implements Action {
     @Override
-    public void run(Frame frame, Workspace workspace, ByteSink result) {
+    public void run(CallFrame frame, Workspace workspace, ByteSink result) {
         Counter counter = new Counter();
         byte[] last = count(frame, workspace, counter);
         frame.foundRows(scan.step(), counter.count);
@@ -25,7 +25,7 @@ record CountAction(ScanAction scan, int limit) implements Action {
     }
 
     /** Returns where the page ended, or null if there are no more rows. */
-    private byte @Nullable [] count(Frame frame, Workspace workspace, Counter counter) {
+    private byte @Nullable [] count(CallFrame frame, Workspace workspace, Counter counter) {
         RowFilter filter = scan.filter();
         if (filter == null) {
             int expected = limit == Step.Count.ALL ? Limits.SCAN_ROWS : limit + 1;

@@ -44,7 +44,7 @@ public final class CredentialHolders {
                 ByteSink value = present ? new ByteSink().writeVarLong(0) : null;
                 ByteSink old = new ByteSink();
                 int oldLength = workspace.write(rows, new RowKey(key), value, old);
-                new Indexes(table).update(workspace, new RowKey(key), old.array(), 0, oldLength, value);
+                new IndexMaintainer(table).update(workspace, new RowKey(key), old.array(), 0, oldLength, value);
             }
         };
     }

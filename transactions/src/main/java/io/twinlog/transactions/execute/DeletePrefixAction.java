@@ -9,11 +9,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A step that deletes every row under a prefix. */
-record DeletePrefixAction(int step, TableRef rows, Indexes indexes, Bounds bounds, boolean quiet) implements Action {
+record DeletePrefixAction(int step, TableRef rows, IndexMaintainer indexes, Bounds bounds, boolean quiet)
+        implements Action {
     private static final int FIRST_FETCH_ROWS = 256;
 
     @Override
-    public void run(Frame frame, Workspace workspace, ByteSink result) {
+    public void run(CallFrame frame, Workspace workspace, ByteSink result) {
         workspace.noteWriteStep();
         int deleted = rows.onDisk() ? deleteOnDisk(frame, workspace) : deleteInMemory(frame, workspace);
         frame.foundRows(step, deleted);
@@ -22,7 +23,7 @@ record DeletePrefixAction(int step, TableRef rows, Indexes indexes, Bounds bound
         }
     }
 
-    private int deleteInMemory(Frame frame, Workspace workspace) {
+    private int deleteInMemory(CallFrame frame, Workspace workspace) {
         if (!bounds.ordered()
                 && bounds.prefix().length() > 0
                 && workspace.lacksGroup(rows, bounds.prefix().build(frame))) {
@@ -45,7 +46,7 @@ record DeletePrefixAction(int step, TableRef rows, Indexes indexes, Bounds bound
     }
 
     /** It keeps the values that the scan found, or each row would have to be fetched again. */
-    private int deleteOnDisk(Frame frame, Workspace workspace) {
+    private int deleteOnDisk(CallFrame frame, Workspace workspace) {
         List<StoredRow> found = new ArrayList<>();
         workspace.scan(rows, bounds.range(frame), FIRST_FETCH_ROWS, true, found::add);
         for (StoredRow row : found) {

@@ -133,7 +133,7 @@ public final class DirectWorkspace extends WritingWorkspace {
     void followRow(TableRef index, ByteSink entry, boolean added) {
         tables.quarantine().check(index);
         checkUnlocked(index, entry.array(), entry.size());
-        int entryLength = Indexes.ENTRY_VALUE.length;
+        int entryLength = IndexMaintainer.ENTRY_VALUE.length;
         countWrite(index, entry.size(), added ? entryLength : Writes.NONE, added ? Writes.NONE : entryLength);
     }
 
@@ -168,7 +168,7 @@ public final class DirectWorkspace extends WritingWorkspace {
         }
     }
 
-    /** Leases change only at the gate, so a worker needs no latch to rely on what it has seen. */
+    /** Leases change only at a safepoint, so a worker needs no latch to rely on what it has seen. */
     @Override
     String ownerOfOpenLease(long epoch, long number) {
         tables.quarantine().check(TableRef.LEASES);

@@ -129,7 +129,7 @@ public final class ExpireRows {
 
     private void delete(Workspace workspace, Table table, KeyList keys, boolean mayHaveChanged) {
         TableRef rows = TableRef.of(table);
-        Indexes indexes = new Indexes(table);
+        IndexMaintainer indexes = new IndexMaintainer(table);
         ByteSink old = workspace.foundRow;
         long bytes = 0;
         int next = 0;
@@ -184,7 +184,7 @@ public final class ExpireRows {
             }
             return true;
         });
-        Indexes indexes = new Indexes(table);
+        IndexMaintainer indexes = new IndexMaintainer(table);
         for (int next = 0; next < candidates.size(); next++) {
             RowKey key = candidates.get(next);
             if (workspace instanceof DirectWorkspace direct && indexes.seemsLocked(direct, key)) {

@@ -83,7 +83,7 @@ public final class IndexBackfill implements Operation {
         nextRows = Math.clamp((long) USUAL_BYTES * page.size() / Math.max(1, bytes), 1, mostRows);
         next = isFull(page) ? page.getLast().key() : null;
         onRead.run();
-        new Indexes(table).addExisting(workspace, index.id(), page);
+        new IndexMaintainer(table).addExisting(workspace, index.id(), page);
     }
 
     private boolean isFull(List<StoredRow> page) {

@@ -32,7 +32,7 @@ final class InlinePlans {
 
     /** Returns null if the program must be compiled as it is. Otherwise its literals have become arguments of the frame. */
     @Nullable
-    Plan find(Program program, long heapBytes, Workspace workspace, Frame frame) {
+    Plan find(Program program, long heapBytes, Workspace workspace, CallFrame frame) {
         boolean small = program.steps().size() <= MAX_STEPS && heapBytes <= MAX_PROGRAM_BYTES;
         ByteSink literals = new ByteSink(256);
         byte[] shape = small ? ProgramEncoder.encodeShape(program.steps(), frame.argumentCount(), literals) : null;

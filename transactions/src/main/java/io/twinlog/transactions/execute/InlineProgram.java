@@ -15,7 +15,7 @@ final class InlineProgram extends ProgramSource {
     }
 
     @Override
-    Plan planFor(Workspace workspace, Frame frame) {
+    Plan planFor(Workspace workspace, CallFrame frame) {
         Plan plan = shared.find(program, heapBytes, workspace, frame);
         if (plan != null) {
             return plan;

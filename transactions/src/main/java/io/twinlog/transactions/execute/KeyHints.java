@@ -32,7 +32,7 @@ record KeyHints(Hint[] early, Hint[] sources, Hint[] dependent) {
      * @param part how many checks come before its step. Steps are numbered from zero in each part.
      * @param dropsEntries whether the step is likely to delete index entries of the row that it finds
      */
-    record Hint(int part, int step, TableRef table, Key key, boolean dropsEntries) {
+    record Hint(int part, int step, TableRef table, CompiledKey key, boolean dropsEntries) {
         List<Operand> operands() {
             return Arrays.stream(key.columns()).map(column -> column.operand).toList();
         }
@@ -47,7 +47,7 @@ record KeyHints(Hint[] early, Hint[] sources, Hint[] dependent) {
             List<Operand> late = hint.operands().stream()
                     .filter(operand -> !operand.isKnownEarly())
                     .toList();
-            if (hint.key.memo() == Frame.NO_MEMO) {
+            if (hint.key.memo() == CallFrame.NO_MEMO) {
                 continue;
             } else if (late.isEmpty()) {
                 earlySteps.put(hint.step, hint);

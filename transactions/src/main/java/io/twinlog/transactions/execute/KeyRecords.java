@@ -6,7 +6,7 @@ import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.TableRef;
 import java.util.List;
 
-/** What a run adds to the records of keyed requests in memory, which have a share of their own in the tables' {@link Room}. */
+/** What a run adds to the records of keyed requests in memory, which have a share of their own in the tables' {@link MemoryQuota}. */
 final class KeyRecords {
     private final MemoryState state;
     private Schema knownSchema = Schema.EMPTY;

@@ -31,13 +31,13 @@ public final class LeaseOperations {
             long leases = workspace.state.tables().table(TableRef.LEASES.id()).rowCount();
             Failure.checkLimit(leases + 1, Limits.LEASES, "leases");
             // A memory commit takes its position in the same step as its last run.
-            put(workspace, new Lease(workspace.state.position() + 1, false, ttlMs, principal));
+            put(workspace, new LeaseRow(workspace.state.position() + 1, false, ttlMs, principal));
         };
     }
 
-    public static Operation renew(LeaseId id, String principal, Consumer<Lease> renewed) {
+    public static Operation renew(LeaseId id, String principal, Consumer<LeaseRow> renewed) {
         return (workspace, result) -> {
-            Lease lease = Lease.open(workspace, id.granted(), false).ownedBy(principal);
+            LeaseRow lease = LeaseRow.open(workspace, id.granted(), false).ownedBy(principal);
             renewed.accept(lease);
             result.writeVarLong(lease.ttlMs());
         };
@@ -46,15 +46,15 @@ public final class LeaseOperations {
     /** @param principal null if the caller may end any lease */
     public static Operation close(LeaseId id, @Nullable String principal) {
         return (workspace, _) -> {
-            Lease lease = Lease.open(workspace, id.granted(), true);
+            LeaseRow lease = LeaseRow.open(workspace, id.granted(), true);
             lease.ownedBy(principal == null ? lease.principal() : principal);
-            put(workspace, new Lease(lease.number(), true, lease.ttlMs(), lease.principal()));
+            put(workspace, new LeaseRow(lease.number(), true, lease.ttlMs(), lease.principal()));
         };
     }
 
     /** What a close must hold if others have locks on the lease. */
     public static LockTable.Need lockToClose(long number) {
-        return new LockTable.Need(TableRef.LEASES.id(), Span.prefix(Lease.key(number)), true);
+        return new LockTable.Need(TableRef.LEASES.id(), Span.prefix(LeaseRow.key(number)), true);
     }
 
     public record LeasedRow(long lease, Table table, RowKey key) {}
@@ -81,7 +81,7 @@ public final class LeaseOperations {
             return;
         }
         TableRef rows = TableRef.of(table);
-        Indexes indexes = new Indexes(table);
+        IndexMaintainer indexes = new IndexMaintainer(table);
         ofTable.forEach(row -> workspace.access.willWrite(
                 workspace.tables.table(rows.id()), row.key, row.key.array(), 0, Writes.NONE));
         workspace.access.prefetch();
@@ -108,10 +108,10 @@ public final class LeaseOperations {
 
     public static Operation remove(List<Long> numbers) {
         return (workspace, _) ->
-                numbers.forEach(number -> workspace.overwrite(TableRef.LEASES, Lease.key(number), null));
+                numbers.forEach(number -> workspace.overwrite(TableRef.LEASES, LeaseRow.key(number), null));
     }
 
-    private static void put(Workspace workspace, Lease lease) {
-        workspace.overwrite(TableRef.LEASES, Lease.key(lease.number()), lease.value());
+    private static void put(Workspace workspace, LeaseRow lease) {
+        workspace.overwrite(TableRef.LEASES, LeaseRow.key(lease.number()), lease.value());
     }
 }

@@ -30,7 +30,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Strict two-phase locking, for interactive, disk and mixed transactions. Writes stay private until the commit.
- * A run only notes the locks that it needs. Its latches, and the gate, keep what it read still until it {@link #takeLocks takes} them.
+ * A run only notes the locks that it needs. Its latches, and holding off safepoints, keep what it read still until it {@link #takeLocks takes} them.
  */
 public final class LockingWorkspace extends WritingWorkspace {
     /** @param original the row before the transaction; an empty stand-in if it was overwritten unread */
@@ -71,12 +71,12 @@ public final class LockingWorkspace extends WritingWorkspace {
     }
 
     /** Whether the call will probably write a disk table, and so should run here from the start. */
-    public static boolean isLikelyFor(Frame call) {
+    public static boolean isLikelyFor(CallFrame call) {
         Plan plan = call.plan();
         return plan != null && plan.wroteDisk().get();
     }
 
-    public static void noteDiskWrite(Frame call, boolean wrote) {
+    public static void noteDiskWrite(CallFrame call, boolean wrote) {
         Plan plan = call.plan();
         if (plan != null && plan.wroteDisk().get() != wrote) {
             plan.wroteDisk().set(wrote);

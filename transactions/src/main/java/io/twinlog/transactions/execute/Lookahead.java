@@ -32,7 +32,7 @@ public final class Lookahead {
         this.diskRows = diskRows;
     }
 
-    public void warm(Frames frames) {
+    public void warm(CallFrames frames) {
         // Loading ahead pays only when the cache misses of several calls can overlap.
         if (frames.size() > 1 && !broken) {
             try {
@@ -47,9 +47,9 @@ public final class Lookahead {
         }
     }
 
-    private void noteAll(Frames frames, boolean dependent) {
+    private void noteAll(CallFrames frames, boolean dependent) {
         for (int i = 0; i < frames.size() && frames.keyBytes.size() < ALLOWANCE; i++) {
-            Frame frame = frames.get(i);
+            CallFrame frame = frames.get(i);
             Plan plan = frame.plan();
             try {
                 if (plan != null && !dependent) {
@@ -68,7 +68,7 @@ public final class Lookahead {
     }
 
     /** Reads the rows that hold further keys. Returns false if there are none. */
-    private boolean findSources(Plan plan, Frame frame) {
+    private boolean findSources(Plan plan, CallFrame frame) {
         frame.rewind(plan, ALLOWANCE);
         for (KeyHints.Hint source : plan.hints().sources()) {
             RowKey key = source.key().build(frame);
@@ -81,7 +81,7 @@ public final class Lookahead {
         return true;
     }
 
-    private void note(KeyHints.Hint[] hints, Frame frame) {
+    private void note(KeyHints.Hint[] hints, CallFrame frame) {
         for (KeyHints.Hint hint : hints) {
             RowKey key = hint.key().build(frame);
             if (hint.table().onDisk()) {

@@ -23,7 +23,7 @@ record NewRow(
      * Builds it in the workspace's one sink for new rows. A column that is not given keeps its value if this step has
      * found a row by now, and gets its default otherwise.
      */
-    ByteSink build(Frame frame, Workspace workspace) {
+    ByteSink build(CallFrame frame, Workspace workspace) {
         long leaseNumber =
                 lease == null ? keptLease(frame, workspace) : frame.checkedLease(lease.evaluate(frame), workspace);
         ByteSink value = workspace.newRow;
@@ -39,28 +39,28 @@ record NewRow(
         return value;
     }
 
-    private void fillIn(Frame frame, ByteSink value) {
-        int kept = frame.hasFound(step) ? frame.firstColumn(step) : Frame.NULL;
+    private void fillIn(CallFrame frame, ByteSink value) {
+        int kept = frame.hasFound(step) ? frame.firstColumn(step) : CallFrame.NULL;
         for (int slot = table.keyColumns(), next = 0; slot < table.slotCount(); slot++) {
             ColumnValue given = next < columns.length && columns[next].slot == slot ? columns[next++] : null;
-            if (given == null && kept == Frame.NULL && !table.isDropped(slot)) {
+            if (given == null && kept == CallFrame.NULL && !table.isDropped(slot)) {
                 value.writeRaw(table.encodedDefaultAt(slot));
                 continue;
             }
-            int offset = given != null ? given.evaluate(frame) : table.isDropped(slot) ? Frame.NULL : kept;
-            kept = kept == Frame.NULL ? kept : Values.end(frame.memory.array(), kept);
+            int offset = given != null ? given.evaluate(frame) : table.isDropped(slot) ? CallFrame.NULL : kept;
+            kept = kept == CallFrame.NULL ? kept : Values.end(frame.memory.array(), kept);
             append(offset, frame, value);
         }
         Failure.checkLimit(value.size(), Limits.ROW_BYTES, "bytes in a row");
     }
 
-    private static void append(int offset, Frame frame, ByteSink value) {
+    private static void append(int offset, CallFrame frame, ByteSink value) {
         byte[] memory = frame.memory.array();
         value.writeRaw(memory, offset, Values.end(memory, offset) - offset);
         Failure.checkLimit(value.size(), Limits.ROW_BYTES, "bytes in a row");
     }
 
-    private long keptLease(Frame frame, Workspace workspace) {
+    private long keptLease(CallFrame frame, Workspace workspace) {
         long kept = frame.leaseOfRow(step);
         if (kept != 0) {
             var _ = workspace.ownerOfOpenLease(workspace.state.epoch(), kept);

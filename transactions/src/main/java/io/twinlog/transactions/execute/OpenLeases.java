@@ -21,14 +21,14 @@ public final class OpenLeases {
     }
 
     /** Null if the lease is not open, and now and then if it is. */
-    public @Nullable Lease find(Version granted) {
+    public @Nullable LeaseRow find(Version granted) {
         row.truncate(0);
-        RowKey key = new RowKey(Lease.key(granted.position()));
+        RowKey key = new RowKey(LeaseRow.key(granted.position()));
         if (granted.epoch() != memory.epoch()
                 || access.peek(memory.tables().table(TableRef.LEASES.id()), key, row) < 0) {
             return null;
         }
-        Lease lease = Lease.read(granted.position(), new ByteSource(row.array(), 0, row.size()));
+        LeaseRow lease = LeaseRow.read(granted.position(), new ByteSource(row.array(), 0, row.size()));
         return lease.closed() ? null : lease;
     }
 }

@@ -14,10 +14,10 @@ import java.util.Arrays;
 /** A compiled {@link io.twinlog.protocol.program.Expression}. */
 sealed interface Operand {
     /** Returns the offset of the value in the frame's memory. */
-    int evaluate(Frame frame);
+    int evaluate(CallFrame frame);
 
     /** Names the usual classes, so that the JIT compiler can inline their {@link #evaluate}. */
-    static int valueOf(Operand operand, Frame frame) {
+    static int valueOf(Operand operand, CallFrame frame) {
         if (operand instanceof Argument argument) {
             return argument.evaluate(frame);
         }
@@ -31,7 +31,7 @@ sealed interface Operand {
 
     record Literal(byte[] encoded) implements Operand {
         @Override
-        public int evaluate(Frame frame) {
+        public int evaluate(CallFrame frame) {
             int offset = frame.memory.size();
             frame.memory.writeRaw(encoded);
             return offset;
@@ -40,7 +40,7 @@ sealed interface Operand {
 
     record Argument(int index) implements Operand {
         @Override
-        public int evaluate(Frame frame) {
+        public int evaluate(CallFrame frame) {
             return frame.argument(index);
         }
     }
@@ -48,7 +48,7 @@ sealed interface Operand {
     /** @param added whether the row as it is stored may lack the column */
     record ColumnOf(int step, int slot, int keyColumns, boolean added) implements Operand {
         @Override
-        public int evaluate(Frame frame) {
+        public int evaluate(CallFrame frame) {
             return frame.column(step, slot, keyColumns);
         }
     }
@@ -56,7 +56,7 @@ sealed interface Operand {
     /** An added column of the row that the step itself writes. An upsert that finds none starts from the default. */
     record OwnColumn(ColumnOf found, byte[] encodedDefault) implements Operand {
         @Override
-        public int evaluate(Frame frame) {
+        public int evaluate(CallFrame frame) {
             if (frame.hasFound(found.step)) {
                 return found.evaluate(frame);
             }
@@ -69,14 +69,14 @@ sealed interface Operand {
     /** @param offset among the literals of its filter */
     record FilterLiteral(int offset) implements Operand {
         @Override
-        public int evaluate(Frame frame) {
+        public int evaluate(CallFrame frame) {
             return frame.filterLiteralsAt + offset;
         }
     }
 
     record CountOf(int step) implements Operand {
         @Override
-        public int evaluate(Frame frame) {
+        public int evaluate(CallFrame frame) {
             return frame.addNumber(Values.INT64, frame.countOf(step));
         }
     }
@@ -84,7 +84,7 @@ sealed interface Operand {
     /** The moment at which a time to live that starts now runs out, or null for none. */
     record Expiry(Operand ttlMs) implements Operand {
         @Override
-        public int evaluate(Frame frame) {
+        public int evaluate(CallFrame frame) {
             int offset = ttlMs.evaluate(frame);
             if (frame.tag(offset) == Values.NULL) {
                 return offset;
@@ -103,7 +103,7 @@ sealed interface Operand {
     /** @param inRecord whether it goes into a keyed request's record, where results are followed by their tables */
     record Context(Expression.Context what, boolean inRecord) implements Operand {
         @Override
-        public int evaluate(Frame frame) {
+        public int evaluate(CallFrame frame) {
             int offset = frame.memory.size();
             if (what == Expression.Context.POSITION) {
                 return frame.addNumber(Values.INT64, frame.state().position());
@@ -133,7 +133,7 @@ sealed interface Operand {
 
     record Sum(Operand left, Operand right) implements Operand {
         @Override
-        public int evaluate(Frame frame) {
+        public int evaluate(CallFrame frame) {
             int a = left.evaluate(frame);
             int b = right.evaluate(frame);
             if (frame.tag(a) == Values.DOUBLE || frame.tag(b) == Values.DOUBLE) {
@@ -150,13 +150,13 @@ sealed interface Operand {
             }
         }
 
-        static double toDouble(Frame frame, int offset) {
+        static double toDouble(CallFrame frame, int offset) {
             return frame.tag(offset) == Values.DOUBLE
                     ? Double.longBitsToDouble(Values.bits(frame.memory.array(), offset))
                     : (double) toLong(frame, offset);
         }
 
-        private static long toLong(Frame frame, int offset) {
+        private static long toLong(CallFrame frame, int offset) {
             return switch (frame.tag(offset)) {
                 case Values.NULL -> 0;
                 case Values.INT64 -> Values.bits(frame.memory.array(), offset);
@@ -167,7 +167,7 @@ sealed interface Operand {
 
     record Concat(Operand left, Operand right) implements Operand {
         @Override
-        public int evaluate(Frame frame) {
+        public int evaluate(CallFrame frame) {
             int a = part(left, frame);
             int b = part(right, frame);
             int tag = Math.max(frame.tag(a), frame.tag(b));
@@ -177,7 +177,7 @@ sealed interface Operand {
                         "cannot join " + Values.typeName(frame.tag(a)) + " and " + Values.typeName(frame.tag(b)));
             }
             if (tag == Values.NULL) {
-                return Frame.EMPTY;
+                return CallFrame.EMPTY;
             }
             byte[] array = frame.memory.array();
             int aStart = Values.contentStart(array, a);
@@ -191,9 +191,9 @@ sealed interface Operand {
             return frame.checked(offset);
         }
 
-        private static int part(Operand operand, Frame frame) {
+        private static int part(Operand operand, CallFrame frame) {
             int offset = operand.evaluate(frame);
-            return offset == Frame.EMPTY ? Frame.NULL : offset;
+            return offset == CallFrame.EMPTY ? CallFrame.NULL : offset;
         }
     }
 }

@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /**
  * A program compiled for one schema.
  *
- * @param earlyKeys a bit for each {@link Key#memo} whose key follows from the arguments alone
+ * @param earlyKeys a bit for each {@link CompiledKey#memo} whose key follows from the arguments alone
  * @param heapBytes about what it takes of the heap, which also measures the work of running it
  * @param wroteDisk whether its last call wrote a disk table, as the next then probably will
  */

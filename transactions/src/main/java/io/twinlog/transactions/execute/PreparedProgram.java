@@ -32,12 +32,12 @@ public final class PreparedProgram extends ProgramSource {
     }
 
     @Override
-    Plan planFor(Workspace workspace, Frame frame) {
+    Plan planFor(Workspace workspace, CallFrame frame) {
         Plan known = plan;
         return known != null && known.isFor(workspace.schema()) ? known : compile(workspace, frame);
     }
 
-    private Plan compile(Workspace workspace, Frame frame) {
+    private Plan compile(Workspace workspace, CallFrame frame) {
 
         Problem known = problem;
         if (known != null && known.schema.refersTo(workspace.schema())) {

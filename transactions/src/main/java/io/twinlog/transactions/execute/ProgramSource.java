@@ -14,7 +14,7 @@ public abstract sealed class ProgramSource permits PreparedProgram, InlineProgra
     private volatile @Nullable Verdict verdict;
 
     /** The plan for the workspace's schema. It may add arguments to the frame. Throws a {@link Failure} if there is none. */
-    abstract Plan planFor(Workspace workspace, Frame frame);
+    abstract Plan planFor(Workspace workspace, CallFrame frame);
 
     public abstract Program program();
 

@@ -1,7 +1,7 @@
 package io.twinlog.transactions.execute;
 
 import io.twinlog.protocol.program.Program;
-import io.twinlog.transactions.admission.Pool;
+import io.twinlog.transactions.admission.MemoryPool;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,8 +18,8 @@ public final class Programs {
     /** What it takes to keep a program, however small. */
     private static final int PROGRAM_BYTES = 192;
 
-    private final Pool pool;
-    private final Pool.Account account;
+    private final MemoryPool pool;
+    private final MemoryPool.Account account;
     private final long capacity;
     private final InlinePlans inlinePlans = new InlinePlans();
     private final Map<ByteBuffer, PreparedProgram> byBytes = new HashMap<>();
@@ -27,7 +27,7 @@ public final class Programs {
     private long planBytes;
 
     /** Plans may take as much again as the pool holds. */
-    public Programs(Pool pool) {
+    public Programs(MemoryPool pool) {
         this.pool = pool;
         this.account = pool.newAccount();
         this.capacity = pool.capacityBytes();
@@ -46,7 +46,7 @@ public final class Programs {
         PreparedProgram program = byBytes.get(encoded);
         if (program == null) {
             long bytes = (long) PROGRAM_BYTES + encoded.remaining();
-            if (!Pool.admits(heldBytes, bytes, pool.usedBytes(), capacity)) {
+            if (!MemoryPool.admits(heldBytes, bytes, pool.usedBytes(), capacity)) {
                 return null;
             }
             account.add(bytes);

@@ -25,10 +25,10 @@ record RowAction(
         Step.RowOperation operation,
         Table table,
         TableRef rows,
-        Indexes indexes,
+        IndexMaintainer indexes,
         @Nullable AddedColumns added,
         boolean redacts,
-        Key key,
+        CompiledKey key,
         @Nullable NewRow newRow,
         ColumnValue @Nullable [] expect,
         boolean quiet)
@@ -41,7 +41,7 @@ record RowAction(
     }
 
     @Override
-    public void run(Frame frame, Workspace workspace, ByteSink result) {
+    public void run(CallFrame frame, Workspace workspace, ByteSink result) {
         RowKey rowKey = key.build(frame);
         if (operation.writes()) {
             workspace.noteWriteStep();
@@ -85,7 +85,7 @@ record RowAction(
         }
     }
 
-    private void checkConditions(Frame frame, RowKey rowKey, boolean existed) {
+    private void checkConditions(CallFrame frame, RowKey rowKey, boolean existed) {
         if (existed && operation == Step.RowOperation.INSERT) {
             throw failure(ErrorCode.ROW_EXISTS, rowKey, "exists");
         }
@@ -96,7 +96,8 @@ record RowAction(
             throw failure(ErrorCode.CONDITION_FAILED, rowKey, "does not exist");
         }
         for (ColumnValue expected : expect) {
-            if (Check.order(frame, frame.column(step, expected.slot, key.length()), expected.evaluateExactly(frame))
+            if (CompiledCondition.order(
+                            frame, frame.column(step, expected.slot, key.length()), expected.evaluateExactly(frame))
                     != 0) {
                 throw failure(ErrorCode.CONDITION_FAILED, rowKey, "has another value in column " + expected.name());
             }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record RowFilter(
         int step,
-        Check check,
+        CompiledCondition check,
         int terms,
         byte[] literals,
         @Nullable AddedColumns added,
@@ -29,12 +29,12 @@ record RowFilter(
     }
 
     /** Call this before the first row. Copied for each row, a long literal would use up the run's working memory. */
-    void loadLiterals(Frame frame) {
+    void loadLiterals(CallFrame frame) {
         frame.filterLiteralsAt = frame.memory.size();
         frame.memory.writeRaw(literals);
     }
 
-    boolean passes(Frame frame, Workspace workspace, byte[] row, int keyLength, int valueLength) {
+    boolean passes(CallFrame frame, Workspace workspace, byte[] row, int keyLength, int valueLength) {
         int start = frame.memory.size();
         if (redacted == null) {
             frame.memory.writeRaw(row, keyLength, valueLength);
@@ -46,7 +46,7 @@ record RowFilter(
             var _ = added.complete(frame.memory, start);
         }
         frame.found(step, new RowKey(row, 0, keyLength), start);
-        boolean passes = Check.holds(check, frame);
+        boolean passes = CompiledCondition.holds(check, frame);
         int used = frame.memory.size() - start;
         frame.memory.truncate(start);
         frame.examine(used);

@@ -38,7 +38,7 @@ record ScanAction(
     private static final int LEAST_TESTED = 1000;
 
     @Override
-    public void run(Frame frame, Workspace workspace, ByteSink result) {
+    public void run(CallFrame frame, Workspace workspace, ByteSink result) {
         int start = result.size();
         int rowsAt = Results.beginRows(result, step, rows.id());
         Page page =
@@ -63,7 +63,7 @@ record ScanAction(
 
     /** Tests rows up to either maximum. Returns the position of the last that was dealt with, or null if there are no more. */
     byte @Nullable [] visitPassing(
-            RowFilter test, Frame frame, Workspace workspace, int mostRows, int mostBytes, RowVisitor visitor) {
+            RowFilter test, CallFrame frame, Workspace workspace, int mostRows, int mostBytes, RowVisitor visitor) {
         test.loadLiterals(frame);
         Quota tested = new Quota(mostRows, mostBytes);
         ByteSink last = new ByteSink();
@@ -84,7 +84,7 @@ record ScanAction(
     }
 
     /** Returns false if there are more rows than the visitor took. It takes no more than the maximums. */
-    private boolean visit(Frame frame, Workspace workspace, int mostRows, int mostBytes, RowVisitor visitor) {
+    private boolean visit(CallFrame frame, Workspace workspace, int mostRows, int mostBytes, RowVisitor visitor) {
         int expected = Math.min(mostRows, Limits.COUNT_ROWS) + 1;
         return indexed == null
                 ? workspace.visit(rows, bounds.range(frame), expected, false, visitor)
@@ -92,7 +92,12 @@ record ScanAction(
     }
 
     private boolean scanIndex(
-            IndexedColumns columns, Frame frame, Workspace workspace, Quota entries, int expected, RowVisitor page) {
+            IndexedColumns columns,
+            CallFrame frame,
+            Workspace workspace,
+            Quota entries,
+            int expected,
+            RowVisitor page) {
         KeyList keys = workspace.foundKeys;
         keys.clear();
         boolean complete =

@@ -13,9 +13,9 @@ import io.twinlog.storage.memory.RowVisitor;
 import io.twinlog.storage.memory.TableAccess;
 import io.twinlog.transactions.admission.HeapMeter;
 import io.twinlog.transactions.diskrows.DiskRows;
-import io.twinlog.transactions.diskrows.Fetched;
+import io.twinlog.transactions.diskrows.FetchRequest;
+import io.twinlog.transactions.diskrows.FetchedRows;
 import io.twinlog.transactions.diskrows.RowChanges;
-import io.twinlog.transactions.diskrows.Wanted;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.MemoryTables;
 import io.twinlog.transactions.state.TableRef;
@@ -78,11 +78,11 @@ public class Workspace {
     final ByteSink newEntry = new ByteSink(0);
     final KeyList foundKeys = new KeyList();
 
-    private List<Wanted> missed = new ArrayList<>();
+    private List<FetchRequest> missed = new ArrayList<>();
     private int missesCounted;
     private long missedBytes;
     private int deletedRows;
-    private @Nullable Fetched fetched;
+    private @Nullable FetchedRows fetched;
     private int rowsRead;
     private long bytesRead;
     private long otherBytes;
@@ -148,7 +148,7 @@ public class Workspace {
      * @param epoch the one that the request is meant for, or zero for any
      */
     public final @Nullable Failure run(
-            Operation operation, long epoch, @Nullable Fetched fetchedSoFar, ByteSink result) {
+            Operation operation, long epoch, @Nullable FetchedRows fetchedSoFar, ByteSink result) {
         fetched = fetchedSoFar;
         forgetMisses();
         deletedRows = 0;
@@ -219,7 +219,7 @@ public class Workspace {
     }
 
     /** What the last run needed from the table store. */
-    public final List<Wanted> missed() {
+    public final List<FetchRequest> missed() {
         return missed;
     }
 
@@ -389,7 +389,7 @@ public class Workspace {
 
     /** Adds or deletes the index entry with this key, since its row has just been written. */
     void followRow(TableRef index, ByteSink entry, boolean added) {
-        overwrite(index, entry.toByteArray(), added ? Indexes.ENTRY_VALUE : null);
+        overwrite(index, entry.toByteArray(), added ? IndexMaintainer.ENTRY_VALUE : null);
     }
 
     /** A run that happens in one step needs no lock to keep a table still. */
@@ -400,7 +400,7 @@ public class Workspace {
 
     /** Fails unless the lease is open. Returns the credential that it belongs to. */
     String ownerOfOpenLease(long epoch, long number) {
-        return Lease.open(this, new Version(epoch, number), false).principal();
+        return LeaseRow.open(this, new Version(epoch, number), false).principal();
     }
 
     /** An operation calls this when it is about to change the schema. */

@@ -2,7 +2,7 @@ package io.twinlog.transactions.state;
 
 import io.twinlog.ports.Threads;
 import io.twinlog.storage.memory.TableAccess;
-import io.twinlog.transactions.commit.Gate;
+import io.twinlog.transactions.commit.Safepoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -10,12 +10,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Writes one lot of {@link RowImages} at a time, on the loop or on helpers' threads beside it. Helpers have the tables on
- * {@link Gate#lend loan}, so nobody reads while they stand at different places in the log.
+ * {@link Safepoint#lend loan}, so nobody reads while they stand at different places in the log.
  */
 final class Appliers {
     static final int MOST = 4;
 
-    private final Gate gate;
+    private final Safepoint safepoint;
     private final Threads threads;
     private final MemoryTables tables;
     private final List<ImageWriter> alone;
@@ -25,16 +25,17 @@ final class Appliers {
     private final AtomicInteger unfinished = new AtomicInteger();
     private List<ImageWriter> writers;
 
-    Appliers(Gate gate, Threads threads, MemoryTables tables) {
-        this.gate = gate;
+    Appliers(Safepoint safepoint, Threads threads, MemoryTables tables) {
+        this.safepoint = safepoint;
         this.threads = threads;
         this.tables = tables;
-        alone = List.of(new ImageWriter(tables, tables.store(gate.shut()).access()));
+        alone = List.of(
+                new ImageWriter(tables, tables.store(safepoint.stopWorkers()).access()));
         writers = alone;
     }
 
     /** @param wanted how many helpers; with none, the images are written when this returns */
-    void start(Gate.Shut shut, RowImages images, int wanted) {
+    void start(Safepoint.Stopped stopped, RowImages images, int wanted) {
         int helpers = Math.min(wanted, Math.min(MOST, threads.helpers()));
         while (helpers > 1 && together.size() < helpers) {
             together.add(new ImageWriter(tables, tables.store().newAccess(TableAccess.Mode.APPLYING)));
@@ -49,7 +50,7 @@ final class Appliers {
         }
         unfinished.set(helpers);
         List<Share> shares = writers.stream().map(Share::new).toList();
-        gate.lend(shut, () -> await(shares));
+        safepoint.lend(stopped, () -> await(shares));
         for (int helper = 0; helper < helpers; helper++) {
             threads.help(helper, shares.get(helper));
         }

@@ -74,7 +74,7 @@ public record Disputes(List<Dispute> all) {
         return writes.toByteArray();
     }
 
-    /** Shuts the gate. */
+    /** Stops the workers. */
     public static Disputes notedIn(MemoryState memory) {
         ByteSink row = new ByteSink();
         return memory.tables().owned(TableRef.NOTES.id()).get(new RowKey(NOTE), row) == MemoryTable.ABSENT

@@ -40,7 +40,7 @@ public enum Invalidation {
         return writes.toByteArray();
     }
 
-    /** The position in the last such write of this epoch, or -1. Shuts the gate. */
+    /** The position in the last such write of this epoch, or -1. Stops the workers. */
     public long notedIn(MemoryState memory) {
         ByteSink row = new ByteSink();
         return memory.tables().owned(TableRef.NOTES.id()).get(new RowKey(key), row) == MemoryTable.ABSENT

@@ -8,7 +8,7 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.storage.memory.MemoryTable;
 import io.twinlog.storage.memory.RowVisitor;
 import io.twinlog.storage.memory.SlicedScan;
-import io.twinlog.transactions.commit.Gate;
+import io.twinlog.transactions.commit.Safepoint;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.zip.CRC32C;
@@ -141,12 +141,12 @@ public final class MemoryCopy {
         return out.writeRaw(rows.array(), 0, rows.size()).toByteArray();
     }
 
-    public static void install(Gate gate, MemoryState state, Backlog backlog, byte[] content) {
+    public static void install(Safepoint safepoint, MemoryState state, ApplyBacklog backlog, byte[] content) {
         ByteSource in = new ByteSource(content);
         int bits = in.readByte();
         if ((bits & FIRST) != 0) {
             state.register(in.readVarLong(), in.readString());
-            state.startAt(gate.shut(), Cut.read(in));
+            state.startAt(safepoint.stopWorkers(), LogWatermark.read(in));
             state.outcomes().read(in);
         }
         if ((bits & LISTS_LACKED_ENTRIES) == 0) {
@@ -159,7 +159,7 @@ public final class MemoryCopy {
         while (in.hasRemaining()) {
             state.tables()
                     .putLacking(
-                            gate.shut(),
+                            safepoint.stopWorkers(),
                             in.readVarInt(),
                             in.readBytes(),
                             in.readBytes(),

@@ -5,7 +5,7 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
-import io.twinlog.transactions.commit.Gate;
+import io.twinlog.transactions.commit.Safepoint;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemoryState {
 
-    private final Gate gate;
+    private final Safepoint safepoint;
     private final HistoryId history;
     private final MemoryTables tables;
     private final RowImages images;
@@ -33,19 +33,20 @@ public final class MemoryState {
     private volatile int featureLevel;
     private long registration;
     private String registeredNode = "";
-    private Cut committed = Cut.START;
+    private LogWatermark committed = LogWatermark.START;
     private long position;
     private long publishedDiskIndex;
     private Schema schema = Schema.EMPTY;
 
-    public MemoryState(Gate gate, HistoryId history, long hashSeed, PublishedRows diskRows) {
-        this.gate = gate;
+    public MemoryState(Safepoint safepoint, HistoryId history, long hashSeed, PublishedRows diskRows) {
+        this.safepoint = safepoint;
         this.history = history;
-        this.tables = new MemoryTables(gate, hashSeed);
+        this.tables = new MemoryTables(safepoint, hashSeed);
         this.images = new RowImages(tables);
-        this.writer = new ImageWriter(tables, tables.store(gate.shut()).access());
+        this.writer =
+                new ImageWriter(tables, tables.store(safepoint.stopWorkers()).access());
         this.diskRows = diskRows;
-        diskRows.restartAt(gate.shut(), 0);
+        diskRows.restartAt(safepoint.stopWorkers(), 0);
     }
 
     /** The loop keeps the workers told. */
@@ -99,12 +100,12 @@ public final class MemoryState {
         return outcomes;
     }
 
-    public Cut committed() {
+    public LogWatermark committed() {
         return committed;
     }
 
-    public Cut tail() {
-        return new Cut(position, publishedDiskIndex, schema);
+    public LogWatermark tail() {
+        return new LogWatermark(position, publishedDiskIndex, schema);
     }
 
     /** The position at the tail of the log. */
@@ -124,13 +125,13 @@ public final class MemoryState {
     }
 
     /** Takes the first record of a later registration's entry. */
-    void register(Gate.Shut shut, MemoryEntry record) {
+    void register(Safepoint.Stopped stopped, MemoryEntry record) {
         SchemaChange start = record.schemaChange();
         if (record.kind() != MemoryEntry.Kind.REGISTER || start == null) {
             return;
         }
         if (registration == 0) {
-            startAt(shut, new Cut(0, record.diskIndex(), start.applyTo(Schema.EMPTY)));
+            startAt(stopped, new LogWatermark(0, record.diskIndex(), start.applyTo(Schema.EMPTY)));
         }
         register(record.registration(), new String(record.payload(), StandardCharsets.UTF_8));
     }
@@ -140,15 +141,15 @@ public final class MemoryState {
         registeredNode = node;
     }
 
-    void startAt(Gate.Shut shut, Cut start) {
+    void startAt(Safepoint.Stopped stopped, LogWatermark start) {
         // Nothing says what became of the credentials before this cut.
         credentialChanges.onGap();
-        committed = new Cut(
+        committed = new LogWatermark(
                 start.position(), start.publishedDiskIndex(), start.schema().in(history));
         pastTables.startAt(start.position());
         moveTailToCommitted();
-        tables.createMissing(shut, schema);
-        diskRows.restartAt(shut, publishedDiskIndex);
+        tables.createMissing(stopped, schema);
+        diskRows.restartAt(stopped, publishedDiskIndex);
     }
 
     /** Gives the next position to a record that the lock manager has just put at the tail. */
@@ -162,11 +163,11 @@ public final class MemoryState {
     }
 
     /** The part of a publish that is not memory rows. The lock manager gives it the next position. */
-    public void publish(Gate.Shut shut, long diskIndex, @Nullable SchemaChange change, Writes writes) {
-        publishAt(shut, position + 1, diskIndex, change, writes);
+    public void publish(Safepoint.Stopped stopped, long diskIndex, @Nullable SchemaChange change, Writes writes) {
+        publishAt(stopped, position + 1, diskIndex, change, writes);
     }
 
-    void publishAt(Gate.Shut shut, long at, long diskIndex, @Nullable SchemaChange change, Writes writes) {
+    void publishAt(Safepoint.Stopped stopped, long at, long diskIndex, @Nullable SchemaChange change, Writes writes) {
         if (diskIndex <= publishedDiskIndex) {
             throw new IllegalStateException("disk entry " + diskIndex + " is published after " + publishedDiskIndex);
         }
@@ -175,16 +176,16 @@ public final class MemoryState {
             Schema before = schema;
             schema = change.applyAt(new Version(epoch(), at), before);
             pastTables.onChange(at, before, schema);
-            tables.createMissing(shut, schema);
+            tables.createMissing(stopped, schema);
         }
         credentialChanges.onSchema(schema);
         credentialChanges.onWrites(writes.rest(), epoch(), at);
-        diskRows.followSchema(shut, schema);
-        diskRows.publish(shut, diskIndex, writes);
+        diskRows.followSchema(stopped, schema);
+        diskRows.publish(stopped, diskIndex, writes);
     }
 
     /** Writes the memory rows among these. */
-    public void write(Gate.Shut shut, Writes writes, ByteSink undo) {
+    public void write(Safepoint.Stopped stopped, Writes writes, ByteSink undo) {
         int source = images.addSource(writes.array());
         writes.addTo(images);
         writer.begin(images, 0, 1);
@@ -196,7 +197,7 @@ public final class MemoryState {
     }
 
     /** An entry whose rows the lock manager has already written is now committed. */
-    public void commitOwn(byte[] entry, Cut after) {
+    public void commitOwn(byte[] entry, LogWatermark after) {
         for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {
             outcomes.apply(record);
         }
@@ -204,30 +205,33 @@ public final class MemoryState {
     }
 
     /** A dropped table keeps its rows until the drop is committed, because nothing could bring them back. */
-    private void commitThrough(Cut cut) {
-        if (cut.schema().revision() != committed.schema().revision()) {
-            tables.dropOthers(gate.shut(), cut.schema(), cut.schema().nextId());
+    private void commitThrough(LogWatermark watermark) {
+        if (watermark.schema().revision() != committed.schema().revision()) {
+            tables.dropOthers(
+                    safepoint.stopWorkers(),
+                    watermark.schema(),
+                    watermark.schema().nextId());
         }
-        committed = cut;
+        committed = watermark;
         outcomes.endEntry();
     }
 
     /** Takes out the rows of an entry that was never committed here. The last such entry goes first. */
-    public void undo(Gate.Shut shut, byte[] entry, byte[] undo) {
+    public void undo(Safepoint.Stopped stopped, byte[] entry, byte[] undo) {
         List<Writes> transactions = new ArrayList<>();
         for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {
             transactions.add(record.writes());
         }
-        tables.undo(tables.store(shut).access(), transactions, new ByteSource(undo));
+        tables.undo(tables.store(stopped).access(), transactions, new ByteSource(undo));
     }
 
     /** Moves the tail back to what is committed, once every later entry has been {@link #undo undone}. */
-    public void rollBack(Gate.Shut shut) {
+    public void rollBack(Safepoint.Stopped stopped) {
         if (publishedDiskIndex != committed.publishedDiskIndex()) {
-            diskRows.restartAt(shut, committed.publishedDiskIndex());
+            diskRows.restartAt(stopped, committed.publishedDiskIndex());
         }
         moveTailToCommitted();
-        tables.dropOthers(shut, schema, Integer.MAX_VALUE);
+        tables.dropOthers(stopped, schema, Integer.MAX_VALUE);
     }
 
     private void moveTailToCommitted() {

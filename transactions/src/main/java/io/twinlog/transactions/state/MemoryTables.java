@@ -13,7 +13,7 @@ import io.twinlog.storage.memory.MemoryTable;
 import io.twinlog.storage.memory.RowKey;
 import io.twinlog.storage.memory.SharedStore;
 import io.twinlog.storage.memory.TableAccess;
-import io.twinlog.transactions.commit.Gate;
+import io.twinlog.transactions.commit.Safepoint;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The memory tables of one epoch, by id. Every write leaves the old row in an undo sink: a length, then the bytes. */
 public final class MemoryTables {
     private final MemoryStore store;
-    private final Gate gate;
+    private final Safepoint safepoint;
     private volatile Quarantine quarantine = Quarantine.NONE;
     /** Every table and index, by its id. */
     private final Int2ObjectHashMap<MemoryTable> tables = new Int2ObjectHashMap<>();
@@ -40,12 +40,12 @@ public final class MemoryTables {
 
     private long leaseWrites;
 
-    MemoryTables(Gate gate, long hashSeed) {
-        this.gate = gate;
+    MemoryTables(Safepoint safepoint, long hashSeed) {
+        this.safepoint = safepoint;
         store = new MemoryStore(hashSeed);
         add(TableRef.LEASES.id(), store.createOrdered());
         add(TableRef.NOTES.id(), store.createOrdered());
-        store.keepRosters(table(TableRef.LEASES.id()));
+        store.keepLeaseRows(table(TableRef.LEASES.id()));
     }
 
     public SharedStore store() {
@@ -53,13 +53,13 @@ public final class MemoryTables {
     }
 
     /** The store as its sole owner has it, who may write without latches, compact and free. */
-    public MemoryStore store(Gate.Shut shut) {
+    public MemoryStore store(Safepoint.Stopped stopped) {
         return store;
     }
 
-    /** Shuts the gate, so that the loop may read the table without latches. */
+    /** Stops the workers, so that the loop may read the table without latches. */
     public MemoryTable owned(int id) {
-        gate.shut();
+        safepoint.stopWorkers();
         return table(id);
     }
 
@@ -137,7 +137,7 @@ public final class MemoryTables {
         return outcome == TableAccess.BUSY ? outcome : Writes.NONE;
     }
 
-    /** The ids of the indexes whose builds have yet to give this row its entry. Shuts the gate. */
+    /** The ids of the indexes whose builds have yet to give this row its entry. Stops the workers. */
     List<Integer> lackedEntries(Writes row) {
         RowKey key = new RowKey(row.array(), row.keyOffset(), row.keyLength());
         List<MemoryTable> lacked = Objects.requireNonNull(store.access()
@@ -146,7 +146,7 @@ public final class MemoryTables {
     }
 
     /** Puts a row of a copy, which has no entry in these indexes. */
-    void putLacking(Gate.Shut shut, int id, byte[] key, byte[] value, List<Integer> lacked) {
+    void putLacking(Safepoint.Stopped stopped, int id, byte[] key, byte[] value, List<Integer> lacked) {
         if (lacked.isEmpty()) {
             overwrite(store.access(), id, key, value);
         } else {
@@ -180,7 +180,7 @@ public final class MemoryTables {
         restores.reversed().forEach(Runnable::run);
     }
 
-    void createMissing(Gate.Shut shut, Schema schema) {
+    void createMissing(Safepoint.Stopped stopped, Schema schema) {
         for (Table table : schema.tables()) {
             if (!TableRef.of(table).onDisk()) {
                 if (find(table.id()) == null) {
@@ -210,7 +210,7 @@ public final class MemoryTables {
     }
 
     /** Drops the tables below this id that the schema does not have. */
-    void dropOthers(Gate.Shut shut, Schema schema, int belowId) {
+    void dropOthers(Safepoint.Stopped stopped, Schema schema, int belowId) {
         Set<TableRef> kept = new HashSet<>(TableRef.allOf(schema));
         for (int id : ids()) {
             if (id >= Schema.FIRST_TABLE_ID && id < belowId && !kept.contains(new TableRef(id, false))) {

@@ -76,22 +76,22 @@ class TailTest implements Batch.Holder {
     }
 
     @Test
-    void underRealThreadsAShutGateHasNobodyInsideAndEveryPositionGathered() {
-        Gate gate = new Gate(threads, threads);
+    void underRealThreadsASafepointHasNoWorkerRunningAndEveryPositionGathered() {
+        Safepoint safepoint = new Safepoint(threads, threads);
         AtomicInteger inside = new AtomicInteger();
         AtomicBoolean over = new AtomicBoolean();
         for (int number = 0; number < WORKERS; number++) {
             int worker = number;
             threads.onWorker(worker, () -> {
                 while (!over.get()) {
-                    if (gate.enter(worker) != Gate.Entry.REFUSED) {
+                    if (safepoint.enter(worker) != Safepoint.Entry.REFUSED) {
                         inside.incrementAndGet();
                         Batch batch = new Batch(worker, this);
                         write(batch);
                         write(batch);
                         tail.hand(batch);
                         inside.decrementAndGet();
-                        gate.leave(worker);
+                        safepoint.leave(worker);
                     }
                     LockSupport.parkNanos(1);
                 }
@@ -101,12 +101,12 @@ class TailTest implements Batch.Holder {
         try {
             for (int round = 0; round < 500 || gathered < 20_000; round++) {
                 gather();
-                gate.shut();
+                safepoint.stopWorkers();
                 gather();
                 assertThat(inside).hasValue(0);
                 assertThat(gathered).isEqualTo(tail.position());
                 complete.clear();
-                gate.open();
+                safepoint.resumeWorkers();
             }
         } finally {
             over.set(true);

@@ -9,7 +9,7 @@ import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Value;
 import io.twinlog.storage.memory.RowKey;
-import io.twinlog.transactions.commit.Gate;
+import io.twinlog.transactions.commit.Safepoint;
 import io.twinlog.transactions.commit.TestThreads;
 import io.twinlog.transactions.state.DiskKeys;
 import io.twinlog.transactions.state.TableRef;
@@ -40,12 +40,12 @@ class DiskRowsTest {
     private final NavigableMap<Long, Integer> published = new TreeMap<>();
     private final NavigableMap<byte[], byte[]> store = new TreeMap<>(Arrays::compareUnsigned);
     private final Deque<Runnable> unsettled = new ArrayDeque<>();
-    private final Gate gate = new Gate(new TestThreads(0), new TestThreads(0));
+    private final Safepoint safepoint = new Safepoint(new TestThreads(0), new TestThreads(0));
     private long settled;
 
     private final DiskReader disk = new DiskReader() {
         @Override
-        public void fetch(List<Wanted> wanted, Asker asker, Consumer<List<Found>> done) {
+        public void fetch(List<FetchRequest> wanted, Asker asker, Consumer<List<FetchResult>> done) {
             done.accept(List.of(DiskRowsTest.this.fetch(wanted.getFirst())));
         }
 
@@ -59,9 +59,9 @@ class DiskRowsTest {
     void readsShowWhatIsPublishedHoweverFarTheStoreLags() {
         Random random = new Random(7);
         int answered = 0;
-        try (DiskRows rows = new DiskRows(gate, 1, 300, 3_000)) {
+        try (DiskRows rows = new DiskRows(safepoint, 1, 300, 3_000)) {
             DiskRows.Reader reader = rows.newReader();
-            Fetched fetched = new Fetched();
+            FetchedRows fetched = new FetchedRows();
             for (long step = 1; step <= 50_000; step++) {
                 long key = random.nextInt(30);
                 switch (random.nextInt(6)) {
@@ -69,11 +69,11 @@ class DiskRowsTest {
                     case 1 -> Optional.ofNullable(unsettled.poll()).ifPresent(Runnable::run);
                     case 2 -> {
                         rows.poll(step * 10_000_000, settled);
-                        gate.open();
+                        safepoint.resumeWorkers();
                     }
-                    case 3 -> fetched = random.nextInt(20) == 0 ? new Fetched() : fetched;
+                    case 3 -> fetched = random.nextInt(20) == 0 ? new FetchedRows() : fetched;
                     default -> {
-                        List<Wanted> missed = new ArrayList<>();
+                        List<FetchRequest> missed = new ArrayList<>();
                         answered += read(reader, key, random.nextBoolean(), fetched, missed);
                         fetched.addAll(
                                 rows.accept(missed.stream().map(this::fetch).toList(), true));
@@ -88,17 +88,17 @@ class DiskRowsTest {
     @ValueSource(ints = {2_000, 10_000_000})
     void theCacheKeepsThousandsOfTablesApartWithinItsBudget(int budget) {
         Random random = new Random(7);
-        try (DiskRows rows = new DiskRows(gate, 1, budget, 3_000)) {
+        try (DiskRows rows = new DiskRows(safepoint, 1, budget, 3_000)) {
             DiskRows.Reader reader = rows.newReader();
-            gate.shut();
+            safepoint.stopWorkers();
             for (int step = 0; step < 50_000; step++) {
                 int table = random.nextBoolean() ? random.nextInt(3) : random.nextInt(6_000);
                 byte[] key = key(random.nextInt(20));
                 byte[] value = DiskKeys.row(table, key);
                 store.put(value, value);
                 RowKey hashed = new RowKey(key, 0, key.length, reader.hasher().tag(key, 0, key.length));
-                Fetched fetched = new Fetched();
-                List<Wanted> missed = new ArrayList<>();
+                FetchedRows fetched = new FetchedRows();
+                List<FetchRequest> missed = new ArrayList<>();
                 ByteSink out = new ByteSink();
                 if (reader.get(table, hashed, fetched, missed, out) == Writes.NONE) {
                     fetched.addAll(rows.accept(List.of(fetch(missed.getFirst())), true));
@@ -115,7 +115,7 @@ class DiskRowsTest {
 
     @Test
     void aCacheWhoseBudgetFallsGivesTheMemoryBackAtOnce() {
-        try (DiskRows rows = new DiskRows(gate, 1, 64 << 20, 3_000)) {
+        try (DiskRows rows = new DiskRows(safepoint, 1, 64 << 20, 3_000)) {
             cacheLargeRows(rows, 15_000);
             assertThat(rows.reservedBytes()).isGreaterThan(56 << 20);
 
@@ -126,107 +126,107 @@ class DiskRowsTest {
     }
 
     @Test
-    void fetchedRowsEnterTheCacheOnlyAtTheGate() {
-        try (DiskRows rows = new DiskRows(gate, 1, 1 << 20, 3_000)) {
+    void fetchedRowsEnterTheCacheOnlyAtASafepoint() {
+        try (DiskRows rows = new DiskRows(safepoint, 1, 1 << 20, 3_000)) {
             accept(rows, TABLE.id(), 1);
             rows.poll(0, 0);
 
-            assertChangesAtTheGate(rows::cacheBytes, () -> rows.poll(SECOND, 0));
+            assertChangesAtASafepoint(rows::cacheBytes, () -> rows.poll(SECOND, 0));
         }
     }
 
     @Test
-    void aFetchedRowIsReadByOthersWithTheGateOpen() {
-        try (DiskRows rows = new DiskRows(gate, 1, 1 << 20, 3_000)) {
+    void aFetchedRowIsReadByOthersWithNoSafepoint() {
+        try (DiskRows rows = new DiskRows(safepoint, 1, 1 << 20, 3_000)) {
             accept(rows, TABLE.id(), 1);
             rows.poll(0, 0);
             rows.poll(SECOND / 10, 0);
-            assertThat(read(rows.newReader(), 1, false, new Fetched(), new ArrayList<>()))
+            assertThat(read(rows.newReader(), 1, false, new FetchedRows(), new ArrayList<>()))
                     .isOne();
-            assertThat(gate.timesShut()).isZero();
+            assertThat(safepoint.timesStopped()).isZero();
         }
     }
 
     @Test
     void aFilterOfAbsentKeysGrowsWithItsTable() {
-        try (DiskRows rows = new DiskRows(gate, 1, 16 << 20, 3_000)) {
+        try (DiskRows rows = new DiskRows(safepoint, 1, 16 << 20, 3_000)) {
             DiskRows.Reader reader = rows.newReader();
             IntStream.range(0, 100).forEach(key -> accept(rows, TABLE.id(), key));
             IntStream.range(0, 2).forEach(_ -> rows.fillFilters(0, disk));
             IntStream.rangeClosed(1, 50_000).forEach(key -> publish(rows, key, key, 1));
 
             int answered = IntStream.range(1, 100_000)
-                    .map(key -> read(reader, key, false, new Fetched(), new ArrayList<>()))
+                    .map(key -> read(reader, key, false, new FetchedRows(), new ArrayList<>()))
                     .sum();
             assertThat(answered).isGreaterThan(49_000);
         }
     }
 
     @Test
-    void rowsLeaveTheCacheOnlyAtTheGate() {
-        try (DiskRows rows = new DiskRows(gate, 1, 1 << 20, 3_000)) {
+    void rowsLeaveTheCacheOnlyAtASafepoint() {
+        try (DiskRows rows = new DiskRows(safepoint, 1, 1 << 20, 3_000)) {
             cacheLargeRows(rows, 100);
 
-            assertChangesAtTheGate(rows::cacheBytes, () -> rows.setBudget(100_000));
+            assertChangesAtASafepoint(rows::cacheBytes, () -> rows.setBudget(100_000));
         }
     }
 
     @Test
-    void theCacheIsCompactedOnlyAtTheGate() {
-        try (DiskRows rows = new DiskRows(gate, 1, 64 << 20, 16 << 20)) {
+    void theCacheIsCompactedOnlyAtASafepoint() {
+        try (DiskRows rows = new DiskRows(safepoint, 1, 64 << 20, 16 << 20)) {
             cacheLargeRows(rows, 15_000);
             IntStream.range(0, 15_000).filter(key -> key % 8 != 0).forEach(key -> publish(rows, key, key, 1));
             long cached = rows.cacheBytes();
 
-            assertChangesAtTheGate(rows::reservedBytes, () -> rows.setBudget(16 << 20));
+            assertChangesAtASafepoint(rows::reservedBytes, () -> rows.setBudget(16 << 20));
             assertThat(rows.cacheBytes()).as("no row had to leave").isEqualTo(cached);
         }
     }
 
     @Test
-    void recentWritesAreForgottenOnlyAtTheGate() {
-        try (DiskRows rows = new DiskRows(gate, 1, 1 << 20, 1 << 20)) {
-            Found early = fetch(new Wanted(DiskKeys.row(TABLE.id(), key(1)), null, 1));
+    void recentWritesAreForgottenOnlyAtASafepoint() {
+        try (DiskRows rows = new DiskRows(safepoint, 1, 1 << 20, 1 << 20)) {
+            FetchResult early = fetch(new FetchRequest(DiskKeys.row(TABLE.id(), key(1)), null, 1));
             publish(rows, 1, 1, 1);
 
-            assertChangesAtTheGate(
+            assertChangesAtASafepoint(
                     () -> rows.isUsable(early), () -> IntStream.range(0, 5).forEach(i -> rows.poll(i * SECOND, 1)));
         }
     }
 
     @Test
-    void aFilterOfAbsentKeysComesAndGoesOnlyAtTheGate() {
-        try (DiskRows rows = new DiskRows(gate, 1, 1 << 20, 3_000)) {
+    void aFilterOfAbsentKeysComesAndGoesOnlyAtASafepoint() {
+        try (DiskRows rows = new DiskRows(safepoint, 1, 1 << 20, 3_000)) {
             DiskRows.Reader reader = rows.newReader();
             Supplier<Boolean> mustFetch = () -> {
-                List<Wanted> missed = new ArrayList<>();
+                List<FetchRequest> missed = new ArrayList<>();
                 reader.get(TABLE.id(), new RowKey(key(-1)), null, missed, new ByteSink());
                 return !missed.isEmpty();
             };
             IntStream.range(0, 100).forEach(key -> accept(rows, TABLE.id(), key));
             rows.fillFilters(0, disk);
 
-            assertChangesAtTheGate(mustFetch, () -> rows.fillFilters(0, disk));
-            assertChangesAtTheGate(
+            assertChangesAtASafepoint(mustFetch, () -> rows.fillFilters(0, disk));
+            assertChangesAtASafepoint(
                     mustFetch, () -> IntStream.range(100, 2000).forEach(table -> accept(rows, table, 1)));
         }
     }
 
-    /** The gate is open at first. What workers can see must be as before when it shuts, and different in the end. */
-    private void assertChangesAtTheGate(Supplier<?> seen, Runnable action) {
-        gate.open();
+    /** The workers run at first. What workers can see must be as before when they stop, and different in the end. */
+    private void assertChangesAtASafepoint(Supplier<?> seen, Runnable action) {
+        safepoint.resumeWorkers();
         Object before = seen.get();
         List<Object> atShut = new ArrayList<>();
-        gate.whenShut(() -> atShut.add(seen.get()));
+        safepoint.whenStopped(() -> atShut.add(seen.get()));
 
         action.run();
 
         assertThat(seen.get()).isNotEqualTo(before);
-        assertThat(atShut).as("what was seen as the gate shut").containsExactly(before);
+        assertThat(atShut).as("what was seen as the workers stopped").containsExactly(before);
     }
 
     private void cacheLargeRows(DiskRows rows, int count) {
-        gate.shut();
+        safepoint.stopWorkers();
         for (int key = 0; key < count; key++) {
             store.put(DiskKeys.row(TABLE.id(), key(key)), new byte[4000]);
             accept(rows, TABLE.id(), key);
@@ -235,10 +235,10 @@ class DiskRowsTest {
     }
 
     private void accept(DiskRows rows, int table, long key) {
-        var _ = rows.accept(List.of(fetch(new Wanted(DiskKeys.row(table, key(key)), null, 1))), true);
+        var _ = rows.accept(List.of(fetch(new FetchRequest(DiskKeys.row(table, key(key)), null, 1))), true);
     }
 
-    private int read(DiskRows.Reader rows, long key, boolean scan, Fetched fetched, List<Wanted> missed) {
+    private int read(DiskRows.Reader rows, long key, boolean scan, FetchedRows fetched, List<FetchRequest> missed) {
         Map<Long, Integer> seen = new LinkedHashMap<>();
         ByteSink out = new ByteSink();
         if (scan) {
@@ -260,7 +260,7 @@ class DiskRowsTest {
         byte[] value = number == null ? null : new byte[] {number.byteValue()};
         ByteSink writes = new ByteSink();
         Writes.append(writes, TABLE, key(key), value, null);
-        rows.publish(gate.shut(), index, new Writes(new ByteSource(writes.toByteArray())));
+        rows.publish(safepoint.stopWorkers(), index, new Writes(new ByteSource(writes.toByteArray())));
         published.compute(key, (_, _) -> number);
         unsettled.add(() -> {
             store.compute(DiskKeys.row(TABLE.id(), key(key)), (_, _) -> value);
@@ -268,13 +268,13 @@ class DiskRowsTest {
         });
     }
 
-    private Found fetch(Wanted wanted) {
+    private FetchResult fetch(FetchRequest wanted) {
         byte[] to = wanted.to() == null ? Keys.successor(wanted.from()) : wanted.to();
         List<StoredRow> all = store.subMap(wanted.from(), to).entrySet().stream()
                 .map(row -> new StoredRow(row.getKey(), row.getValue()))
                 .toList();
         Store.Page page = new Store.Page(all.stream().limit(wanted.rows()).toList(), all.size() > wanted.rows());
-        return new Found(wanted, page, settled, settled);
+        return new FetchResult(wanted, page, settled, settled);
     }
 
     private static byte[] key(long number) {

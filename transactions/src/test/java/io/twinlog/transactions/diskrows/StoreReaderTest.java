@@ -59,13 +59,13 @@ class StoreReaderTest {
                 () -> null);
     }
 
-    private void fetch(Consumer<List<Found>> done) {
-        reader.fetch(List.of(new Wanted(new byte[] {1}, null, 1)), () -> false, done);
+    private void fetch(Consumer<List<FetchResult>> done) {
+        reader.fetch(List.of(new FetchRequest(new byte[] {1}, null, 1)), () -> false, done);
     }
 
     @Test
     void aReadThatAReplacedStoreHadIsAskedOfTheNewOne() {
-        List<Found> found = new ArrayList<>();
+        List<FetchResult> found = new ArrayList<>();
         fetch(found::addAll);
         reader.poll();
         state.load(List.of());

@@ -6,7 +6,7 @@ import io.twinlog.ports.Clock;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.HistoryId;
 import io.twinlog.storage.memory.RowKey;
-import io.twinlog.transactions.commit.Gate;
+import io.twinlog.transactions.commit.Safepoint;
 import io.twinlog.transactions.commit.TestThreads;
 import io.twinlog.transactions.diskrows.DiskRows;
 import org.junit.jupiter.api.Test;
@@ -28,8 +28,8 @@ class ExpiryClockTest {
     @Test
     void aLockManagerGoesOnFromTheLastOnesTimeThoughAnEarlierOneWasAhead() {
         TestThreads threads = new TestThreads(0);
-        Gate gate = new Gate(threads, threads);
-        MemoryState memory = new MemoryState(gate, new HistoryId(1, 1), 1, new DiskRows(gate, 1, 1000, 1000));
+        Safepoint safepoint = new Safepoint(threads, threads);
+        MemoryState memory = new MemoryState(safepoint, new HistoryId(1, 1), 1, new DiskRows(safepoint, 1, 1000, 1000));
 
         assertThat(resumeAfterNote(memory, 1, 9000)).isEqualTo(9000);
         assertThat(resumeAfterNote(memory, 2, 5000)).isEqualTo(5000);

@@ -9,7 +9,7 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableDefinition;
-import io.twinlog.transactions.commit.Gate;
+import io.twinlog.transactions.commit.Safepoint;
 import io.twinlog.transactions.commit.TestThreads;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -21,15 +21,16 @@ class MemoryTablesTest {
         int id = 25_000_000;
         TableDefinition definition = new TableDefinition(
                 "t", Storage.MEMORY, List.of(new Column("id", ColumnType.INT64)), List.of("id"), true);
-        Gate gate = new Gate(new TestThreads(0), new TestThreads(0));
-        MemoryTables tables = new MemoryTables(gate, 1);
+        Safepoint safepoint = new Safepoint(new TestThreads(0), new TestThreads(0));
+        MemoryTables tables = new MemoryTables(safepoint, 1);
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         long before = threads.getCurrentThreadAllocatedBytes();
 
-        tables.createMissing(gate.shut(), new Schema(id, id + 1, List.of(new Table(id, definition, List.of()))));
+        tables.createMissing(
+                safepoint.stopWorkers(), new Schema(id, id + 1, List.of(new Table(id, definition, List.of()))));
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(16 << 20);
         assertThat(tables.ids()).endsWith(id);
-        tables.store(gate.shut()).close();
+        tables.store(safepoint.stopWorkers()).close();
     }
 }

@@ -3,7 +3,7 @@ package io.twinlog.faults.stage;
 import io.twinlog.faults.report.Chronicle;
 import io.twinlog.launcher.Folders;
 import io.twinlog.launcher.LocalCluster;
-import io.twinlog.server.storage.TallyFile;
+import io.twinlog.server.storage.FlushCountFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -68,7 +68,7 @@ public final class Disks {
     public void reboot(String node) {
         chronicle.fault("reboot the machine of " + node);
         unchecked(() -> {
-            try (TallyFile tally = TallyFile.open(cluster.dataFolder(node), node)) {
+            try (FlushCountFile tally = FlushCountFile.open(cluster.dataFolder(node), node)) {
                 tally.write(new byte[0]);
             }
         });

@@ -1,7 +1,7 @@
 package io.twinlog.simulation.checks;
 
 import io.twinlog.cluster.roles.Cluster;
-import io.twinlog.node.sessions.View;
+import io.twinlog.node.sessions.TableView;
 import io.twinlog.node.sessions.Worker;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Request;
@@ -95,7 +95,7 @@ public final class NoDeadCall implements SimulatedNode.Observer, SimulatedClient
     public void passEnded(Life life) {
         List<Worker> workers = life.node().workers();
         Cluster node = life.node().cluster();
-        if (!(workers.getFirst().place().view() instanceof View.Leading leading) || node.leadership() == 0) {
+        if (!(workers.getFirst().place().view() instanceof TableView.Leading leading) || node.leadership() == 0) {
             reigns.remove(life);
             return;
         }

@@ -1,8 +1,8 @@
 package io.twinlog.simulation.world;
 
+import io.twinlog.ports.FlushCountStore;
 import io.twinlog.ports.Store;
 import io.twinlog.ports.StoreKeys;
-import io.twinlog.ports.TallyStore;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
@@ -318,8 +318,8 @@ public final class DiskStore implements Store {
     }
 
     @Override
-    public TallyStore tally(String seat) {
-        return task.host().tally();
+    public FlushCountStore flushCounter(String seat) {
+        return task.host().flushCounter();
     }
 
     private void later(long delay, BooleanSupplier hung, Runnable step) {

@@ -1,6 +1,6 @@
 package io.twinlog.simulation.world;
 
-import io.twinlog.ports.TallyStore;
+import io.twinlog.ports.FlushCountStore;
 import io.twinlog.ports.Uptime;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +24,7 @@ public final class Host {
     private int boots;
     private long wallOffsetMillis = START_OF_RUN_MILLIS;
     private @Nullable Task task;
-    private final Map<String, byte[]> tallies = new TreeMap<>();
+    private final Map<String, byte[]> flushCounters = new TreeMap<>();
     private String dataPath = "";
 
     Host(World world, String name, int number) {
@@ -62,30 +62,30 @@ public final class Host {
     }
 
     /** It outlives a process that is killed, but not a loss of power. */
-    public TallyStore tally() {
+    public FlushCountStore flushCounter() {
         String path = dataPath;
-        return new TallyStore() {
+        return new FlushCountStore() {
             @Override
             public byte[] read() {
-                return tallies.getOrDefault(path, new byte[0]);
+                return flushCounters.getOrDefault(path, new byte[0]);
             }
 
             @Override
             public void write(byte[] content) {
-                tallies.put(path, content);
+                flushCounters.put(path, content);
             }
 
             @Override
             public List<byte[]> ofOtherFolders() {
-                return tallies.keySet().stream()
+                return flushCounters.keySet().stream()
                         .filter(other -> !other.equals(path))
-                        .map(tallies::get)
+                        .map(flushCounters::get)
                         .toList();
             }
         };
     }
 
-    /** Where the next process finds its disks. Each path has its own tally. */
+    /** Where the next process finds its disks. Each path has its own count of flushes. */
     public void setDataPath(String path) {
         dataPath = path;
     }
@@ -93,7 +93,7 @@ public final class Host {
     public void setPowered(boolean on) {
         powered = on;
         if (!on) {
-            tallies.clear();
+            flushCounters.clear();
             boots++;
         }
         if (!on && task != null) {

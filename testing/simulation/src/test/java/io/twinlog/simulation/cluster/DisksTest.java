@@ -5,9 +5,9 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.cluster.AdminResult;
 import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.cluster.EpochBound;
-import io.twinlog.cluster.OrderResult;
 import io.twinlog.cluster.disklog.RestoreMark;
 import io.twinlog.ports.Coverage;
 import io.twinlog.ports.FeatureLevel;
@@ -71,7 +71,7 @@ class DisksTest {
 
             List<String> awaited = rebooted.cluster.status().awaitedSeats();
             assertThat(awaited).containsExactly("n3", "n4", "n5");
-            OrderResult result = all.order(done -> rebooted.cluster.declareLost(awaited, done), rebooted);
+            AdminResult result = all.order(done -> rebooted.cluster.declareLost(awaited, done), rebooted);
             assertThat(result.done()).as(result.message()).isTrue();
             all.expectAgreement(kept.subList(0, 2));
         }

@@ -3,8 +3,8 @@ package io.twinlog.simulation.cluster;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.cluster.AdminResult;
 import io.twinlog.cluster.ClusterSettings;
-import io.twinlog.cluster.OrderResult;
 import io.twinlog.cluster.disklog.Era;
 import io.twinlog.ports.Coverage;
 import java.time.Duration;
@@ -81,7 +81,7 @@ class EpochTest {
     void declaringAMinorityLostChangesNothing() {
         ToyNode frozen = five.getFirst();
         frozen.task.pause();
-        OrderResult result = all.order(done -> leader.cluster.declareLost(List.of(frozen.host.name()), done), leader);
+        AdminResult result = all.order(done -> leader.cluster.declareLost(List.of(frozen.host.name()), done), leader);
         assertThat(result.done()).isFalse();
         frozen.task.resume();
         expectEpoch(1);

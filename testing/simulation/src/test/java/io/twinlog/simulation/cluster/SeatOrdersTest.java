@@ -3,8 +3,8 @@ package io.twinlog.simulation.cluster;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.cluster.AdminResult;
 import io.twinlog.cluster.ClusterSettings;
-import io.twinlog.cluster.OrderResult;
 import io.twinlog.cluster.Seat;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ class SeatOrdersTest {
         all.world.runFor(2 * SECOND);
         List<Seat> mistyped =
                 List.of(first.seat(), new Seat("n2", all.network.addHost("typo").address()));
-        OrderResult result = all.order(done -> first.cluster.changeSeats(mistyped, done), first);
+        AdminResult result = all.order(done -> first.cluster.changeSeats(mistyped, done), first);
         assertThat(result.message()).contains("n2 runs at " + joiner.host.address());
         assertThat(result.done()).isFalse();
         all.expectAgreement(List.of(first));
@@ -35,7 +35,7 @@ class SeatOrdersTest {
         all.addNode();
         assertThat(all.changeSeats(first, all.nodes).done()).isTrue();
         List<Seat> wanted = List.of(first.seat(), all.addNode().seat());
-        OrderResult result =
+        AdminResult result =
                 all.order(done -> first.cluster.changeSeats(List.of("n1"), wanted, List.of(), done), first);
         assertThat(result.done()).isFalse();
         assertThat(Seat.names(first.cluster.seats())).containsExactly("n1", "n2");
@@ -85,7 +85,7 @@ class SeatOrdersTest {
         returned.settings = ClusterSettings.defaults("n3", seats);
         all.nodes.add(returned);
         returned.start();
-        OrderResult result = all.order(done -> first.cluster.changeSeats(seats, done), first);
+        AdminResult result = all.order(done -> first.cluster.changeSeats(seats, done), first);
         assertThat(result.done()).as(result.message() + all.nodes).isTrue();
         all.await("a spare node", () -> first.cluster.status().mayLoseOne(), 30 * SECOND);
         all.expectAgreement(all.nodes);
@@ -112,7 +112,7 @@ class SeatOrdersTest {
         all.world.runFor(10 * SECOND);
         assertThat(first.cluster.status().waitingFor()).contains("twinlog seats replace n3 " + seats.getLast());
 
-        OrderResult result = all.order(done -> first.cluster.changeSeats(seats, done), first);
+        AdminResult result = all.order(done -> first.cluster.changeSeats(seats, done), first);
 
         assertThat(result.done()).as(result.message()).isTrue();
         all.awaitReady(all.nodes);
@@ -137,7 +137,7 @@ class SeatOrdersTest {
         assertThat(replace(all, first, moved).message()).endsWith("twinlog seats lost n3");
         all.world.runFor(5 * SECOND);
 
-        OrderResult result = all.order(done -> first.cluster.declareLost(List.of("n3"), done), first);
+        AdminResult result = all.order(done -> first.cluster.declareLost(List.of("n3"), done), first);
 
         assertThat(result.done()).as(result.message()).isTrue();
         all.world.runFor(5 * SECOND);
@@ -157,7 +157,7 @@ class SeatOrdersTest {
         return seat;
     }
 
-    private static OrderResult replace(ToyCluster all, ToyNode asked, Seat moved) {
+    private static AdminResult replace(ToyCluster all, ToyNode asked, Seat moved) {
         List<Seat> seats = with(moved, asked.cluster.seats());
         List<String> names = Seat.names(seats);
         List<String> staying =
@@ -177,7 +177,7 @@ class SeatOrdersTest {
         ToyNode left = all.nodes.getFirst();
         all.nodes.subList(1, 5).forEach(ToyNode::cutPower);
         all.world.runFor(5 * SECOND);
-        OrderResult result = all.order(done -> left.cluster.declareLost(List.of("n2"), done), left);
+        AdminResult result = all.order(done -> left.cluster.declareLost(List.of("n2"), done), left);
         assertThat(result.done()).isFalse();
         assertThat(result.message()).contains("n3, n4, n5");
     }
@@ -200,7 +200,7 @@ class SeatOrdersTest {
         var _ = listTheLastSeatElsewhereOnTheLeader(all);
         List<String> names = Seat.names(before);
 
-        OrderResult result =
+        AdminResult result =
                 all.order(done -> first.cluster.changeSeats(names, first.cluster.seats(), names, done), first);
 
         assertThat(result.done()).isTrue();

@@ -3,8 +3,8 @@ package io.twinlog.simulation.cluster;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.cluster.AdminResult;
 import io.twinlog.cluster.ClusterSettings;
-import io.twinlog.cluster.OrderResult;
 import io.twinlog.cluster.Seat;
 import io.twinlog.ports.Coverage;
 import java.util.List;
@@ -69,7 +69,7 @@ class SeatsTest {
     @Test
     void anAbsentNodeGetsNoSeat() {
         all.addNode().kill();
-        OrderResult result = all.changeSeats(all.leader(), all.nodes);
+        AdminResult result = all.changeSeats(all.leader(), all.nodes);
         assertThat(result.done()).isFalse();
         assertThat(result.message()).contains("n4");
     }

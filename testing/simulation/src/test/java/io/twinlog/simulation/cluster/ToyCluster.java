@@ -4,8 +4,8 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.cluster.AdminResult;
 import io.twinlog.cluster.ClusterSettings;
-import io.twinlog.cluster.OrderResult;
 import io.twinlog.cluster.Seat;
 import io.twinlog.simulation.world.Network;
 import io.twinlog.simulation.world.Trace;
@@ -135,14 +135,14 @@ final class ToyCluster {
                 .hasSize(1);
     }
 
-    OrderResult order(Consumer<Consumer<OrderResult>> order, ToyNode at) {
-        AtomicReference<OrderResult> result = new AtomicReference<>();
+    AdminResult order(Consumer<Consumer<AdminResult>> order, ToyNode at) {
+        AtomicReference<AdminResult> result = new AtomicReference<>();
         at.task.deliver(() -> order.accept(result::set));
         await("an order", () -> result.get() != null, 70 * SECOND);
         return result.get();
     }
 
-    OrderResult changeSeats(ToyNode at, List<ToyNode> seated) {
+    AdminResult changeSeats(ToyNode at, List<ToyNode> seated) {
         return order(done -> at.cluster.changeSeats(seats(seated), done), at);
     }
 

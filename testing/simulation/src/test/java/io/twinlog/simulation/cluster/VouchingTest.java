@@ -227,12 +227,12 @@ class VouchingTest {
         ToyNode old = all.followers().getLast();
         stale.kill();
         Runnable snapshot = old.snapshot();
-        byte[] count = old.host.tally().read();
+        byte[] count = old.host.flushCounter().read();
         all.expectAgreement(List.of(holder, old));
         holder.kill();
         old.kill();
         snapshot.run();
-        old.host.tally().write(count);
+        old.host.flushCounter().write(count);
 
         old.start();
         stale.start();

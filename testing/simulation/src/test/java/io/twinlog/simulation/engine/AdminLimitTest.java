@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.Reply;
 import io.twinlog.simulation.SimulatedNode;
-import io.twinlog.transactions.admission.Pool;
+import io.twinlog.transactions.admission.MemoryPool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -60,8 +60,8 @@ class AdminLimitTest extends EngineScenario {
                 .onAdmin(
                         (connection, sequence, _) -> connection.send(new Reply.Done(sequence, 1, 0, new byte[] {'1'})));
         assertThat(await(on(node).adminAsync("status", ""))).isEqualTo("1");
-        Pool answers = node.node().workers().getFirst().place().budget.answers();
-        Pool.Account watchers = answers.newAccount();
+        MemoryPool answers = node.node().workers().getFirst().place().budget.answers();
+        MemoryPool.Account watchers = answers.newAccount();
 
         watchers.add(answers.capacityBytes() * 3 / 2);
         assertThat(await(on(node).adminAsync("status", ""))).isEqualTo("1");

@@ -17,11 +17,11 @@ class AppliersTest extends EngineScenario {
     private long positionBefore;
 
     @Test
-    void theGateOpensOnlyAtTheEndOfARoundWhoeverShutIt() {
+    void workersResumeOnlyAtTheEndOfARoundWhoeverStoppedThem() {
         SimulatedNode follower = followerInTheMiddle();
         Engine engine = follower.node().engine();
 
-        var _ = engine.shutGate();
+        var _ = engine.stopWorkers();
         engine.letWorkersIn();
 
         assertThat(rowsOf(follower)).isEqualTo(ROWS);

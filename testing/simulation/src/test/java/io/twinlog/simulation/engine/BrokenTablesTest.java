@@ -17,7 +17,7 @@ class BrokenTablesTest extends EngineScenario {
         Engine engine = manager().node().engine();
         MemoryTables tables = engine.stillMemory().tables();
         int id = engine.memory().schema().table(MEMORY).id();
-        var _ = tables.store(engine.shutGate())
+        var _ = tables.store(engine.stopWorkers())
                 .createIndex(
                         tables.table(id),
                         (_, _, _, _, _, _) -> {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Result;
 import io.twinlog.transactions.commit.Counters;
-import io.twinlog.transactions.commit.Latencies;
+import io.twinlog.transactions.commit.LatencyHistogram;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +15,7 @@ class LatencyTest extends EngineScenario {
         return status(manager()).totals();
     }
 
-    private static long count(Latencies.Totals latency) {
+    private static long count(LatencyHistogram.Totals latency) {
         return latency.counts().stream().mapToLong(Long::longValue).sum();
     }
 

@@ -1,0 +1,332 @@
+package io.twinlog.client.internal;
+
+import io.twinlog.client.port.Driver;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.wire.Wire;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The addresses that the client knows, its connections to them, and the cluster that they must belong to. */
+final class NodeDirectory {
+    private final Driver driver;
+    private final Timing timing;
+    private final Supplier<String> token;
+    private final Catalog catalog;
+    private final Connection.Listener listener;
+    private final Map<String, KnownNode> byAddress = new LinkedHashMap<>();
+    private final List<KnownNode> preferredReaders = new ArrayList<>();
+    private final List<String> readFrom;
+    private final long orderSeed;
+    private final List<KnownNode> detours = new ArrayList<>();
+    private volatile List<String> seats = List.of();
+    private long clusterId;
+    /** Whether that cluster has served this client, which can then never turn to another. */
+    private boolean bound;
+    /** A cluster that was given up before that, and whose nodes are passed over for a while. */
+    private long abandonedId;
+
+    private long abandonedAt;
+    /** Since when there has been no lock manager, and most seats have been strangers. */
+    private long outnumberedSince = Timing.NEVER;
+    /** The refusal of one of those, once that has lasted. */
+    private Reply.@Nullable Rejected supplanted;
+
+    NodeDirectory(Driver driver, Timing timing, Settings settings, Connection.Listener listener) {
+        this.driver = driver;
+        this.timing = timing;
+        this.token = settings.token();
+        this.catalog = settings.holdings().catalog();
+        this.listener = listener;
+        settings.addresses().forEach(address -> byAddress.putIfAbsent(address, new KnownNode(address, true)));
+        List<KnownNode> given = new ArrayList<>(byAddress.values());
+        orderSeed = driver.randomLong();
+        Collections.rotate(given, Math.floorMod(orderSeed, given.size()));
+        // Otherwise all the readers of a node that fails would go to the same next one.
+        shuffle(given.subList(1, given.size()));
+        readFrom = settings.readFrom();
+        for (String address : settings.readFrom()) {
+            preferredReaders.add(byAddress.computeIfAbsent(address, unused -> new KnownNode(address, true)));
+        }
+        preferredReaders.addAll(given);
+    }
+
+    /** The order differs between clients, and stays the same for one. */
+    private void shuffle(List<KnownNode> some) {
+        some.sort(Comparator.comparingLong(node -> Long.reverse(node.address.hashCode() * orderSeed) * orderSeed));
+    }
+
+    KnownNode at(String address) {
+        return byAddress.computeIfAbsent(address, unused -> new KnownNode(address, false));
+    }
+
+    List<KnownNode> all() {
+        return new ArrayList<>(byAddress.values());
+    }
+
+    List<Connection> connections() {
+        List<Connection> connections = new ArrayList<>();
+        for (KnownNode node : byAddress.values()) {
+            if (node.connection != null) {
+                connections.add(node.connection);
+            }
+        }
+        detours.forEach(detour -> connections.add(Objects.requireNonNull(detour.connection)));
+        return connections;
+    }
+
+    List<String> seats() {
+        return seats;
+    }
+
+    Connection connect(KnownNode node) {
+        if (node.connection == null) {
+            Request.Hello hello = new Request.Hello(Wire.LOWEST_VERSION, Wire.HIGHEST_VERSION, clusterId, token.get());
+            node.connection = new Connection(node, driver, timing, hello, listener);
+        }
+        return node.connection;
+    }
+
+    /** Null if the last connection ended only a moment ago. */
+    @Nullable
+    Connection connectIfRested(KnownNode node, long now) {
+        return node.connection != null || now >= node.reconnectAt ? connect(node) : null;
+    }
+
+    /** Asks one more of the nodes that are answering to pass a connection on to the lock manager. */
+    void openDetour(long now) {
+        List<KnownNode> helpers = all().stream()
+                .filter(node -> node.connection != null && node.connection.isWell(now))
+                .filter(node -> driver.hasDetourThrough(node.address))
+                .filter(node -> detours.stream().noneMatch(detour -> detour.address.equals(node.address)))
+                .toList();
+        if (!helpers.isEmpty()) {
+            KnownNode detour = KnownNode.detourThrough(helpers.get(Math.floorMod(driver.randomLong(), helpers.size())));
+            connect(detour);
+            detours.add(detour);
+        }
+    }
+
+    /** The best node for a read, apart from those that it has tried, or null if none looks well. */
+    @Nullable
+    Connection reader(long now, Tried tried) {
+        Connection preferred = firstWell(preferredReaders, now, tried);
+        return preferred != null ? preferred : firstWell(byAddress.values(), now, tried);
+    }
+
+    /** The same for a watch. Unless it was asked for, the lock manager is the last of the given nodes, or of the others. */
+    @Nullable
+    Connection watchHost(long now, Tried tried, @Nullable Connection manager) {
+        List<KnownNode> others = all();
+        others.removeAll(preferredReaders);
+        shuffle(others);
+        List<KnownNode> order = new ArrayList<>(preferredReaders);
+        order.addAll(others);
+        KnownNode busy = manager == null || readFrom.contains(manager.node.address) ? null : manager.node;
+        order.sort(Comparator.<KnownNode, Boolean>comparing(node -> !node.given).thenComparing(node -> node == busy));
+        return firstWell(order, now, tried);
+    }
+
+    /** A node that has lost its leader is avoided, but if no other is well it can still serve a stale read. */
+    @Nullable
+    Connection staleReader(long now, Tried tried) {
+        Connection well = reader(now, tried);
+        if (well != null) {
+            return well;
+        }
+        return connections().stream()
+                .filter(connection ->
+                        connection.isWell(now) && !connection.node.isDetour && !tried.has(connection.node))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The next best reader, once that has welcomed this client. Until then, the given one. */
+    Connection readerBesides(Connection busy, long now) {
+        for (KnownNode node : preferredReaders) {
+            Connection other = node == busy.node ? null : ifWell(node, now);
+            if (other != null) {
+                return other.founded() ? other : busy;
+            }
+        }
+        return busy;
+    }
+
+    /** A node that has failed gets no reads until it has welcomed a new connection, which is started here. */
+    private @Nullable Connection firstWell(Iterable<KnownNode> candidates, long now, Tried tried) {
+        for (KnownNode node : candidates) {
+            Connection connection = tried.has(node) ? null : ifWell(node, now);
+            if (connection != null) {
+                return connection;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Connection ifWell(KnownNode node, long now) {
+        Connection connection = now < node.avoidForReadsUntil ? null : connectIfRested(node, now);
+        return connection != null && node.problem == null && !connection.suspect(now) ? connection : null;
+    }
+
+    /** Returns the reason if this client must not use the node. */
+    Reply.@Nullable Rejected onWelcome(Connection connection, Reply.Welcome welcome) {
+        if (welcome.version() < Wire.LOWEST_VERSION || welcome.version() > Wire.HIGHEST_VERSION) {
+            return new Reply.Rejected(ErrorCode.INCOMPATIBLE, "it speaks protocol version " + welcome.version());
+        }
+        boolean founded = welcome.clusterId() != 0;
+        if (founded && clusterId != 0 && welcome.clusterId() != clusterId) {
+            return new Reply.Rejected(ErrorCode.INCOMPATIBLE, "it belongs to another cluster");
+        }
+        if (founded && welcome.clusterId() == abandonedId && timing.now() - abandonedAt < Timing.SUPPLANTED) {
+            return new Reply.Rejected(ErrorCode.UNAVAILABLE, "most of its seats belong to another cluster");
+        }
+        if (isAnotherNode(connection.node, welcome)) {
+            return new Reply.Rejected(ErrorCode.UNAVAILABLE, "its name leads to the node " + welcome.node() + " now");
+        }
+        connection.node.name = welcome.node();
+        connection.node.rejection = null;
+        connection.node.problem = founded ? null : "it has not yet founded or joined a cluster";
+        if (founded) {
+            clusterId = welcome.clusterId();
+            catalog.learnCluster(clusterId, welcome.version());
+        }
+        if (founded || clusterId == 0) {
+            seats = welcome.seatAddresses();
+            seats.forEach(this::at);
+        }
+        connection.welcome(founded);
+        return null;
+    }
+
+    /** Nodes can swap IP addresses before their names follow. An address that is no seat's may stand for any node. */
+    private static boolean isAnotherNode(KnownNode dialled, Reply.Welcome welcome) {
+        return !dialled.isDetour
+                && !welcome.address().isEmpty()
+                && !welcome.address().equals(dialled.address)
+                && welcome.seatAddresses().contains(dialled.address);
+    }
+
+    void onClosed(Connection connection, @Nullable String problem, Reply.@Nullable Rejected rejection) {
+        KnownNode node = connection.node;
+        node.connection = null;
+        if (connection.founded()) {
+            forgetRefusals();
+        }
+        if (node.isDetour) {
+            detours.remove(node);
+        } else if (problem != null) {
+            long now = timing.now();
+            node.failingSince = node.problem == null ? now : node.failingSince;
+            node.problem = problem;
+            node.rejection = rejection;
+            // A connection that had worked is tried again at once: perhaps only it broke, and not the node.
+            node.reconnectAt = connection.founded() && rejection == null ? now : now + pause(node, now);
+            node.avoidForReadsUntil = now + Timing.AVOID_READER;
+            if (!node.given && !seats.contains(node.address)) {
+                byAddress.remove(node.address);
+            }
+        }
+    }
+
+    /** It grows slowly, so that it adds little to an outage. But a node that is full pays a handshake for each refusal. */
+    private long pause(KnownNode failing, long now) {
+        boolean full = failing.rejection != null && failing.rejection.code() == ErrorCode.OVERLOADED;
+        long grown = Timing.RECONNECT + (now - failing.failingSince) / (full ? 1 : 32);
+        return timing.jitter(Math.min(grown, Timing.LONGEST_RECONNECT) + timing.crowdDelay());
+    }
+
+    /** Nobody asks a node again while another serves, so its refusal may be of an old token, or from before it knew this one. */
+    private void forgetRefusals() {
+        byAddress.values().stream().filter(node -> !isStranger(node)).forEach(node -> node.rejection = null);
+    }
+
+    /** After a restore to other seats, those that were left behind stay dead, or run on as a minority. */
+    void countStrangers(boolean hasManager, long now) {
+        List<KnownNode> strangers = hasManager
+                ? List.of()
+                : seats.stream().map(this::at).filter(this::isStranger).toList();
+        outnumberedSince = 2 * strangers.size() > seats.size() ? Math.min(outnumberedSince, now) : Timing.NEVER;
+        supplanted = now - outnumberedSince >= Timing.SUPPLANTED ? refusalOf(strangers.get(0)) : null;
+    }
+
+    void bind() {
+        bound = true;
+    }
+
+    /**
+     * The first welcome may have come from a seat that a restore left behind. If so, this starts again from the addresses that
+     * the application gave, and returns true. The caller must then drop its connections, and all that they told it.
+     */
+    boolean abandonIfOutnumbered(long now) {
+        if (bound
+                || outnumberedSince == Timing.NEVER
+                || byAddress.values().stream().noneMatch(node -> node.given && isStranger(node))) {
+            return false;
+        }
+        abandonedId = clusterId;
+        abandonedAt = now;
+        clusterId = 0;
+        seats = List.of();
+        outnumberedSince = Timing.NEVER;
+        supplanted = null;
+        byAddress.values().removeIf(node -> !node.given && node.connection == null);
+        byAddress.values().forEach(node -> node.rejection = null);
+        return true;
+    }
+
+    private boolean isStranger(KnownNode node) {
+        return clusterId != 0 && node.rejection != null && node.rejection.code() == ErrorCode.INCOMPATIBLE;
+    }
+
+    private static Reply.Rejected refusalOf(KnownNode node) {
+        Reply.Rejected rejection = Objects.requireNonNull(node.rejection);
+        return new Reply.Rejected(rejection.code(), node.address + ": " + rejection.message());
+    }
+
+    /**
+     * Set if no node is left to try, and enough of them turned this client away that waiting is of no use. One node may not have
+     * heard of a new token, so that takes a majority of the seats, or of the addresses before the seats are known. A stranger
+     * says nothing of the cluster that the client has met, so strangers count only if no seat is merely out of reach, or if they
+     * have long held a majority of the seats.
+     */
+    Reply.@Nullable Rejected finalRejection() {
+        if (supplanted != null) {
+            return supplanted;
+        }
+        Reply.Rejected found = null;
+        int asked = 0;
+        int refusing = 0;
+        int strangers = 0;
+        for (KnownNode node : byAddress.values()) {
+            if (node.problem == null) {
+                return null;
+            } else if (!seats.isEmpty() && !seats.contains(node.address)) {
+                continue;
+            }
+            asked++;
+            if (node.rejection != null && !node.rejection.code().retryable()) {
+                found = refusalOf(node);
+                refusing++;
+                strangers += isStranger(node) ? 1 : 0;
+            }
+        }
+        return refusing == asked || 2 * (refusing - strangers) > asked ? found : null;
+    }
+
+    String problems() {
+        return byAddress.values().stream()
+                .filter(node -> node.problem != null || (node.connection != null && !node.connection.welcomed()))
+                .map(node ->
+                        "; " + node.address + ": " + Objects.requireNonNullElse(node.problem, Connection.NO_WELCOME))
+                .collect(Collectors.joining());
+    }
+}

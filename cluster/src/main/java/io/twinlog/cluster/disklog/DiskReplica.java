@@ -1,0 +1,807 @@
+package io.twinlog.cluster.disklog;
+
+import io.twinlog.cluster.DiskMachine;
+import io.twinlog.cluster.ForeignFolderException;
+import io.twinlog.cluster.Provenance;
+import io.twinlog.cluster.Seat;
+import io.twinlog.cluster.membership.ClusterContext;
+import io.twinlog.cluster.membership.Peer;
+import io.twinlog.cluster.membership.Peers;
+import io.twinlog.cluster.messages.BootstrapConfig;
+import io.twinlog.cluster.messages.ClusterConfig;
+import io.twinlog.cluster.messages.DiskPhase;
+import io.twinlog.cluster.messages.DiskReport;
+import io.twinlog.cluster.messages.DiskTestimony;
+import io.twinlog.cluster.messages.PeerMessage.CheckpointPart;
+import io.twinlog.cluster.messages.PeerMessage.CheckpointPull;
+import io.twinlog.cluster.messages.RaftCodec;
+import io.twinlog.cluster.messages.Vouching;
+import io.twinlog.ports.Coverage;
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.NodeLog;
+import io.twinlog.ports.Store;
+import io.twinlog.ports.WriteBatch;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.raft.Ballot;
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Member;
+import io.twinlog.raft.Message;
+import io.twinlog.raft.Position;
+import io.twinlog.raft.Progress;
+import io.twinlog.raft.Raft;
+import io.twinlog.raft.RaftLog;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/**
+ * Takes a node's disk through its {@link DiskPhase phases}: reads it, finds its cluster, has it checked, runs its member
+ * of the disk group, and starts again with a checkpoint or a new id when it must.
+ */
+public final class DiskReplica {
+    private static final Logger LOG = NodeLog.of(DiskReplica.class);
+    private static final String OUTVOTED = "its tables were found to differ from a majority's";
+
+    private final ClusterContext context;
+    private final Peers peers;
+    private final DiskMachine machine;
+    private final Witness witness;
+    private final DiskTrust trust;
+    private final Bootstrap founding;
+    private final CheckpointSource checkpoints;
+    private final WriteFailure writeFailure;
+    private final CheckpointSeeker seeker;
+    private final Generation life = new Generation();
+    private final Stores stores;
+    private final EraTransition eraTransition;
+    private final ForkResolver forkResolver;
+    /** The seats that this process has seen in the cluster while its disk was current. */
+    private final Set<String> seenSeated = new HashSet<>();
+
+    private DiskPhase phase = DiskPhase.OPENING;
+
+    private @Nullable DiskIdentity identity;
+    /** What was read, until the member starts from it. */
+    private @Nullable DiskImage image;
+
+    private @Nullable RaftLog checkedLog;
+    private @Nullable BootCheck bootCheck;
+    private boolean bootAccepted;
+    private @Nullable DiskMember member;
+    private boolean joining;
+    private int storedLevel;
+    private @Nullable LogReplay replay;
+    private long condemnedDisk;
+    /** The seat whose message the member was last offered before any halt at a fork. */
+    private String lastSender = "";
+
+    private long haltedAt = Long.MAX_VALUE;
+    /** Damage in the tables that the store itself has not met; empty if none is known. */
+    private String unreadDamage = "";
+
+    public DiskReplica(ClusterContext context, Peers peers, Witness witness, DiskTrust trust, DiskMachine machine) {
+        this.context = context;
+        this.peers = peers;
+        this.machine = machine;
+        this.witness = witness;
+        this.founding = new Bootstrap(context, peers, trust.flushCounter);
+        this.checkpoints = new CheckpointSource(context);
+        this.writeFailure = new WriteFailure(context);
+        this.seeker = new CheckpointSeeker(context, peers, machine);
+        this.stores = new Stores(context.ports, life);
+        this.eraTransition = new EraTransition(context, peers, stores);
+        this.forkResolver = new ForkResolver(context, peers, witness);
+        this.trust = trust;
+        context.levels.onRise(this::keepLevel);
+    }
+
+    public DiskPhase phase() {
+        if (member != null && !trust.mayTakePart()) {
+            return DiskPhase.CHECKING;
+        }
+        return member != null && member.group.raft.needsCopy() ? DiskPhase.COPYING : phase;
+    }
+
+    /** Null until it may take part. Before that it only follows the fences that other disks ask for. */
+    public @Nullable DiskMember member() {
+        return trust.mayTakePart() ? member : null;
+    }
+
+    public boolean inDoubt() {
+        return trust.inDoubt();
+    }
+
+    public DiskTestimony testimony() {
+        if (member != null) {
+            return trust.testimony(member.group.raft.durableTerm());
+        }
+        return trust.testimony(image == null ? 0 : image.ballot().term());
+    }
+
+    public Vouching vouching(boolean led) {
+        boolean bounded = !led && context.epochAbove() != 0;
+        long highestEpoch = Math.max(trust.flushCounter.highestEpoch(), context.epochAbove());
+        return new Vouching(
+                member != null && trust.confirmed(),
+                member != null && trust.speaksForMajority(member.group.raft),
+                context.settings.trustDisks(),
+                !context.config().equals(storedConfig()),
+                trust.wantedEntry(),
+                eraEnds(),
+                led ? 0 : context.ports.clock().wallMillis(),
+                bounded || (!led && highestEpoch > context.config().epoch().number()) ? highestEpoch : 0,
+                bounded,
+                !unreadDamage.isEmpty());
+    }
+
+    /**
+     * The listed seats beyond the configuration. The other seats' settings may be as old as their folders. A list says nothing of a
+     * seat that was removed after the list was read.
+     */
+    public List<String> strangers() {
+        List<String> seated = peers.seatsNotRemoved();
+        return Seat.names(context.settings.seats()).stream()
+                .filter(seat -> !seated.contains(seat) && !seenSeated.contains(seat))
+                .toList();
+    }
+
+    /** Null unless the disk has been read, and belongs to the cluster's history. */
+    private @Nullable ClusterConfig storedConfig() {
+        if (member != null) {
+            return member.tables.header().config();
+        }
+        BootstrapConfig bootstrapConfig = context.bootstrapConfig();
+        return image == null || image.fork() != null || bootstrapConfig == null
+                ? null
+                : image.headerFor(bootstrapConfig).config();
+    }
+
+    private List<Position> eraEnds() {
+        RaftLog log = log();
+        if (log == null) {
+            return List.of();
+        }
+        if (member != null) {
+            return DiskTables.eraEnds(member.tables.header().eraEnds(), member.applied(), log);
+        }
+        DiskTables.Header stored =
+                Objects.requireNonNull(image).headerFor(Objects.requireNonNull(context.bootstrapConfig()));
+        return DiskTables.eraEnds(stored.eraEnds(), log.baseIndex(), log);
+    }
+
+    /** Whether the member may be given this message yet. */
+    public boolean admits(String from, Message message) {
+        if (member == null || member.group.raft.fork() != null) {
+            return false;
+        }
+        lastSender = from;
+        return eraTransition.admits(from, message, member.group.raft, !trust.inDoubt());
+    }
+
+    /** The seats that run another history on old copies of their disks, if they are a majority. */
+    public List<String> oldMajority() {
+        return forkResolver.oldMajority();
+    }
+
+    public boolean healthy() {
+        return member != null && trust.mayTakePart() && !writeFailure.lasts() && !member.stalled();
+    }
+
+    /** Why this disk takes no part in the disk log, in one line; empty if it does. */
+    public String obstacle() {
+        if (writeFailure.mended()) {
+            return "this node's disk takes writes again, and rejoins once a majority of the disks do";
+        }
+        if (writeFailure.lasts()) {
+            return "this node cannot write to its disk, and goes on by itself once it can: " + writeFailure.detail();
+        }
+        return switch (phase()) {
+            case OPENING -> "this node is reading its disk";
+            case BLANK, ORPHANED -> {
+                String obstacle = founding.obstacle(Objects.requireNonNull(identity));
+                yield obstacle.isEmpty() ? "the cluster is being founded" : obstacle;
+            }
+            case CHECKING ->
+                trust.obstacle().isEmpty()
+                        ? "this node's disk waits for a majority of the seats to note its start"
+                        : trust.obstacle();
+            case COPYING -> "this node is fetching the disk tables";
+            case ACTIVE -> healthy() ? trust.obstacle() : "this node's disk does not finish its reads or writes";
+        };
+    }
+
+    public DiskReport report() {
+        RaftLog log = log();
+        if (identity == null) {
+            return DiskReport.withoutDisk(witness.verdicts());
+        }
+        if (log != null) {
+            witness.follow(log.last());
+        }
+        noteAcknowledgements();
+        return new DiskReport(
+                identity.diskId(),
+                identity.restoredFrom(),
+                identity.boots(),
+                log == null ? Position.START : log.last(),
+                log == null ? Configuration.UNKNOWN : log.configuration(),
+                member == null ? 0 : Math.min(member.group.raft.log().commitIndex(), member.group.raft.durableIndex()),
+                member == null ? 0 : member.applied(),
+                witness.sightings());
+    }
+
+    /** Flushes a feature level that is higher than the stored one. Does nothing while the disk takes no part in the log. */
+    public void storeLevel(int level, Runnable done) {
+        if (member != null && identity != null && level > storedLevel) {
+            identity = identity.atLeastAt(level);
+            store(identity, done);
+        }
+    }
+
+    /** The store keeps the order of writes, so the level is on the disk before any entry that needs it. */
+    private void keepLevel() {
+        storeLevel(context.levels.current(), () -> {});
+    }
+
+    private void open() {
+        putDown();
+        new DiskLoader(context, life.during(this::onLoaded), life.during(this::giveUp)).start();
+    }
+
+    /**
+     * The tables differ from those of a majority. Giving up takes several writes, so the verdict is first noted here, in
+     * both stores, either of which may be failing, and for the other seats.
+     */
+    public void distrust(String reason) {
+        if (member != null) {
+            condemnedDisk = member.group.raft.self().id();
+            witness.noteOutvoted(member.group.raft.self());
+            // If neither store takes the note, the next process at least takes the disk for an old copy.
+            trust.flushCounter.condemn(Objects.requireNonNull(identity));
+            byte[] verdict = new ByteSink().writeLong(condemnedDisk).toByteArray();
+            context.ports.logStore().write(new WriteBatch().put(LogKeys.CONDEMNED, verdict), true, () -> {});
+            context.ports.tableStore().write(new WriteBatch().put(DiskTables.CONDEMNED, verdict), true, () -> {});
+            giveUpKeepingFiles(reason);
+        }
+    }
+
+    public Map<String, Long> diskIds() {
+        Map<String, Long> ids = new TreeMap<>();
+        peers.heard().forEach(peer -> ids.put(peer.seat, peer.disk().id()));
+        ids.put(context.name(), identity == null ? 0 : identity.diskId());
+        return ids;
+    }
+
+    public void noteOutvoted(String seat, long diskId) {
+        witness.noteOutvoted(seat, diskId);
+    }
+
+    /** Below level 5 a remembered verdict may come from release 0.5, which lets a copy vote with its source. */
+    private boolean verdictsBind() {
+        return context.levels.current() >= FeatureLevel.RELEASE_0_6;
+    }
+
+    /** The seats hold a verdict against a disk's id for good, so the disk keeps its content under a new one. */
+    private void rejoinAsSuspect() {
+        LOG.warn(
+                "This node's disk was outvoted. It keeps its tables until they are compared, and rejoins as a new voter");
+        endBoot();
+        identity = null;
+        trust.forgetEra();
+        Runnable rejoin = () -> begin(DiskIdentity.stranger(context.newId(), context.bootstrapConfig()));
+        context.ports.tableStore().write(Provenance.markSuspect(), true, life.during(rejoin));
+    }
+
+    /** Whether the disk is in use although another seat remembers a verdict against it. */
+    public boolean outvoted() {
+        return member != null && bootCheck != null && verdictsBind() && bootCheck.outvoted();
+    }
+
+    public void onCheckpointPull(String from, CheckpointPull pull) {
+        checkpoints.onPull(from, pull, writeFailure.lasts() || !unreadDamage.isEmpty() ? null : member());
+    }
+
+    public void onBadCheckpoint() {
+        if (member != null) {
+            context.ports.tableStore().examine();
+        }
+    }
+
+    public void onCheckpointPart(CheckpointPart part) {
+        seeker.onPart(part);
+    }
+
+    public void onFault(Store store, Store.Fault fault, String detail) {
+        if (fault == Store.Fault.UNREAD_DAMAGE) {
+            LOG.error(
+                    "This node's disk is damaged, and is rebuilt as soon as the others can spare its vote: {}", detail);
+            unreadDamage = detail;
+            checkpoints.releaseAll();
+            context.requestReview();
+        } else if (fault != Store.Fault.CORRUPT) {
+            // The member stays: it still answers heartbeats, so memory transactions go on even with every disk full.
+            writeFailure.begin(detail);
+            if (member != null && store.equals(context.ports.logStore())) {
+                member.logFailed();
+            }
+            if (fault == Store.Fault.BAD_COPY) {
+                seeker.onBadCopy();
+            }
+            dropCheckpoints();
+            context.requestReview();
+        } else if (stores.onDamage(store)) {
+            giveUp("it is damaged: " + detail);
+        }
+    }
+
+    /** Returns when it next has work. */
+    public long poll() {
+        if (!life.hasBegun()) {
+            open();
+        }
+        if (member == null) {
+            return Long.MAX_VALUE;
+        }
+        Raft raft = member.group.raft;
+        String fork = raft.fork();
+        if (fork != null) {
+            return onHalt(fork);
+        }
+        long next = member.poll();
+        boolean fetching = raft.needsCopy() && !writeFailure.lasts();
+        return fetching ? Math.min(next, seeker.poll(raft, fetched -> install(fetched, raft.ballot()))) : next;
+    }
+
+    /**
+     * Raft sees that two histories differ, but not which should give way. A leader's entries can come before its beacon, so
+     * the fork is marked only once their sender has answered and its lineage has shown nothing. Otherwise the member starts
+     * again, with its log as it was, and {@link ForkResolver} decides.
+     */
+    private long onHalt(String how) {
+        haltedAt = Math.min(haltedAt, context.now());
+        Peer sender = peers.get(lastSender);
+        if (sender.hasOtherHistory() || context.now() - haltedAt > context.intervals.patience()) {
+            LOG.warn("The disk log starts again, because it met another history: {}", how);
+            recover();
+        } else if (sender.answeredAfter() >= haltedAt) {
+            stopAtFork(new Fork(how));
+        } else {
+            return context.now() + context.intervals.urgent();
+        }
+        return 0;
+    }
+
+    public void review() {
+        trust.flushCounter.noteEpoch(context.config().epoch().number());
+        writeFailure.review(this::mayReopen, this::recover);
+        RaftLog log = log();
+        if (identity != null && image != null && identity.bootstrapConfig() == null && !joining) {
+            seekCluster(identity, image);
+        }
+        if (log == null || bootCheck == null) {
+            return;
+        }
+        witness.follow(log.last());
+        if (member != null) {
+            context.setLineage(member.lineage(context.lineage()));
+        }
+        if (givesWay(bootCheck.disk, log.configuration())) {
+            return;
+        }
+        String fork = trust.forked() ? null : eraTransition.review(log);
+        if (fork != null) {
+            stopAtFork(new Fork(fork));
+            return;
+        }
+        if (!trust.barred() && eraTransition.isStranded(testimony().term(), log.last())) {
+            giveUp("it began an era for an order that failed, and the cluster has gone on without that");
+            return;
+        }
+        witness.review(log.configuration());
+        DiskIdentity own = Objects.requireNonNull(identity);
+        String exposure = bootCheck.exposure(log.last());
+        if (exposure == null && member == null && bootCheck.isRefusedByEveryMajority(log.configuration())) {
+            exposure = "other seats saw a start of this node that the disk does not record";
+        }
+        boolean outvoted = !trust.forked() && bootCheck.outvoted() && !bootCheck.rebuiltSinceOutvoted();
+        if (outvoted && !verdictsBind()) {
+            rejoinAsSuspect();
+        } else if (outvoted && member == null) {
+            // A disk that was only barred could be put back to work, as an old copy is.
+            giveUpKeepingFiles(OUTVOTED);
+        } else if (trust.barred()) {
+            reviewBarred(own, bootCheck, log);
+        } else if (exposure != null && !trust.pardoned()) {
+            trust.barAsOld(own, "it is an old copy: " + exposure);
+            context.requestReview();
+            if (member != null) {
+                recover();
+            }
+        } else if (member != null) {
+            trust.reviewMember(bootCheck, own, member);
+            tend(member);
+        } else if (bootCheck.passed(log.last(), log.configuration())) {
+            bootAccepted = true;
+            identity = own.with(own.boots().accepted());
+            store(identity, () -> {});
+            startMember();
+        }
+    }
+
+    /**
+     * Reopening ends the member, and the next one takes part only after a majority has flushed. While full disks rule that
+     * out, the present one keeps the leader in place, and with it the memory transactions.
+     */
+    private boolean mayReopen() {
+        List<Peer> present = peers.present();
+        List<String> able = present.stream()
+                .filter(peer -> !peer.report().diskRefuses())
+                .map(peer -> peer.seat)
+                .toList();
+        return member == null
+                || member.group.raft.leader() == null
+                || able.size() == present.size()
+                || context.config().hasMajority(seat -> seat.equals(context.name()) || able.contains(seat));
+    }
+
+    /** Whether the disk finishes no writes, so that it could not help an election even if it were opened again. */
+    public boolean refuses() {
+        return writeFailure.lasts() ? !writeFailure.mended() : member != null && member.logStuck();
+    }
+
+    private boolean givesWay(Member own, Configuration voters) {
+        Fork fork = hasGivenWay() ? null : forkResolver.find(voters).orElse(null);
+        if (fork == null && !trust.forked()) {
+            // Two lineages may be too far apart to be compared.
+            fork = witness.unknownFellowVoter(own, voters)
+                    .map(fellow -> new Fork(ForkResolver.beforeGrowth(fellow)))
+                    .orElse(null);
+        }
+        if (fork == null) {
+            return false;
+        }
+        if (fork.prevailing().isKnown() ? context.lineage().sharesConfigWith(fork.prevailing()) : member == null) {
+            stopAtFork(fork);
+        } else {
+            exitAtFork(fork);
+        }
+        return true;
+    }
+
+    /** A fork that Raft found first is not enough: the node may still have the configuration of its own history. */
+    private boolean hasGivenWay() {
+        return image != null
+                && image.fork() != null
+                && image.fork().prevailing().isKnown();
+    }
+
+    private void reviewBarred(DiskIdentity own, BootCheck check, RaftLog log) {
+        switch (trust.reviewBarred(check, log)) {
+            case WAIT -> {}
+            case REBUILD -> {
+                if (trust.forked()) {
+                    giveUpKeepingFiles(trust.bar());
+                } else {
+                    giveUp(trust.bar());
+                }
+            }
+            case RESUME -> {
+                long term = Objects.requireNonNull(image).ballot().term();
+                DiskIdentity resumed = own.as(trust.voterToResumeAs(check, log).id());
+                long eraTerm = trust.resume(check, log, term);
+                endBoot();
+                if (eraTerm > term) {
+                    byte[] ballot = RaftCodec.encode(new Ballot(eraTerm, null));
+                    context.ports.logStore().write(new WriteBatch().put(LogKeys.BALLOT, ballot), false, () -> {});
+                }
+                DiskIdentity next = resumed.with(check.nextEra(trust.flushCounter.highestBoot(resumed)));
+                Runnable goOn = () -> store(next, this::open);
+                if (check.outvoted()) {
+                    // Nothing shows whether the copy was made before its row went wrong.
+                    context.ports.tableStore().write(Provenance.markSuspect(), true, life.during(goOn));
+                } else {
+                    goOn.run();
+                }
+            }
+        }
+    }
+
+    private void stopAtFork(Fork fork) {
+        markFork(fork, this::open);
+    }
+
+    /** For a node whose configuration and memory tables belong to the other history too. Only the process's end is rid of those. */
+    private void exitAtFork(Fork fork) {
+        markFork(fork, () -> {
+            throw new ForeignFolderException("its history has forked from the cluster's: " + fork.how()
+                    + ". Start this node again, and it is rebuilt with its files kept");
+        });
+    }
+
+    /** The mark is stored, so that a restart does not mix the two histories after all. */
+    private void markFork(Fork fork, Runnable then) {
+        trust.barAsForked(fork.how());
+        witness.forget();
+        endBoot();
+        WriteBatch mark = new WriteBatch().put(LogKeys.FORK, fork.encode());
+        context.ports.logStore().write(mark, true, life.during(then));
+    }
+
+    public void close() {
+        life.end();
+        checkpoints.releaseAll();
+    }
+
+    private void onLoaded(DiskImage loaded) {
+        DiskIdentity found = loaded.identity();
+        BootstrapConfig bootstrapConfig = found == null ? null : found.bootstrapConfig();
+        if (found != null && (bootstrapConfig != null || found.restoredFrom() != 0)) {
+            context.levels.adoptStored(found.level());
+        }
+        if (loaded.restoredLevel() != 0) {
+            context.levels.adoptStored(loaded.restoredLevel());
+            if (bootstrapConfig != null && context.settings.seats().size() > 1) {
+                // Two survivors may end at the same index with different rows, and would pass for one backup.
+                throw new ForeignFolderException(
+                        "its data folder was marked by twinlog recover. Start it with only itself in --seats");
+            }
+            if (bootstrapConfig != null && !loaded.entries().isEmpty()) {
+                // A lone survivor cannot know which of its last entries were acknowledged, so it applies them all.
+                replay(loaded, bootstrapConfig);
+            } else {
+                new Restoration(context, trust.flushCounter, machine, life).prepare(loaded, life.during(this::open));
+            }
+        } else if (found == null && loaded.header() == null) {
+            begin(DiskIdentity.blank(context.newId(), 0));
+        } else if (found == null || found.diskId() == 0) {
+            LOG.warn("The disk tables have no log beside them, so they are set aside");
+            emptyTables(bootstrapConfig);
+        } else if (bootstrapConfig == null) {
+            trust.startAfresh();
+            identity = found;
+            image = loaded;
+            context.noteEpochAbove(loaded.epochAbove());
+            enter(found.mayFound() ? DiskPhase.BLANK : DiskPhase.ORPHANED);
+        } else {
+            context.join(bootstrapConfig);
+            if (loaded.fork() == null) {
+                context.setLineage(loaded.lineage(bootstrapConfig));
+            } else if (loaded.fork().prevailing().isKnown()) {
+                context.setLineage(loaded.fork().prevailing());
+            }
+            peers.forgetOtherClusters();
+            String mismatch = loaded.mismatch(bootstrapConfig);
+            if (found.diskId() == condemnedDisk || found.diskId() == loaded.condemnedDisk()) {
+                giveUpKeepingFiles(OUTVOTED);
+            } else if (mismatch != null) {
+                giveUpKeepingFiles(mismatch);
+            } else if (loaded.tailIsPartial() && loaded.tail() != null) {
+                replay(loaded, bootstrapConfig);
+            } else {
+                boot(found, bootstrapConfig, loaded);
+            }
+        }
+    }
+
+    private void replay(DiskImage loaded, BootstrapConfig bootstrapConfig) {
+        replay = new LogReplay(context, machine, loaded, bootstrapConfig);
+        replay.run(this::open);
+    }
+
+    private void seekCluster(DiskIdentity homeless, DiskImage loaded) {
+        DiskTables.Header restored = loaded.header();
+        BootstrapConfig bootstrapConfig = founding.find(
+                homeless, restored == null ? 0 : restored.config().epoch().number());
+        if (bootstrapConfig != null) {
+            joining = true;
+            // While the bootstrap configuration is on its way to the disk, a founder that lost its own must not take
+            // this one for
+            // blank.
+            enter(DiskPhase.ORPHANED);
+            boolean founder = bootstrapConfig.founders().contains(new Member(context.name(), homeless.diskId()));
+            Coverage.CLUSTER_JOINED.mark();
+            LOG.info("{} cluster {}", founder ? "Founding" : "Joining", Long.toHexString(bootstrapConfig.clusterId()));
+            Runnable join = () -> store(homeless.joining(bootstrapConfig), this::open);
+            if (!homeless.mayFound() && bootstrapConfig.restoredFrom() != 0) {
+                // The files that it set aside may be later than the backup that this cluster began with.
+                stores.keepSetAside(join);
+            } else {
+                join.run();
+            }
+        }
+    }
+
+    private void boot(DiskIdentity found, BootstrapConfig bootstrapConfig, DiskImage loaded) {
+        // What a forked disk knows of the configuration and of other disks is from its own history, and must not
+        // spread.
+        if (loaded.fork() == null) {
+            context.learn(loaded.headerFor(bootstrapConfig).config());
+            DiskTables.amendmentsIn(loaded.entries()).forEach(context::foresee);
+        }
+        if (loaded.applied().index() > 0 || !loaded.entries().isEmpty()) {
+            context.noteElection();
+        }
+        witness.open(loaded.fork() == null ? loaded.sightings() : List.of());
+        if (bootAccepted) {
+            identity = found;
+            image = loaded;
+            startMember();
+            return;
+        }
+        DiskIdentity booted = found.with(found.boots().attempt(context.newId()));
+        store(booted, () -> {
+            identity = booted;
+            image = loaded;
+            checkedLog = loaded.log(bootstrapConfig);
+            bootCheck = new BootCheck(context, peers, booted, checkedLog.configuration(), loaded.sightings());
+            trust.onBoot(booted, loaded, bootCheck);
+            enter(DiskPhase.CHECKING);
+        });
+    }
+
+    private void startMember() {
+        Member self =
+                new Member(context.name(), Objects.requireNonNull(identity).diskId());
+        member = new DiskMember(
+                context,
+                machine,
+                self,
+                Objects.requireNonNull(context.bootstrapConfig()),
+                Objects.requireNonNull(image),
+                trust.flushCounter);
+        trust.onMemberStarted(member.group.raft);
+        image = null;
+        checkedLog = null;
+        keepLevel();
+        enter(DiskPhase.ACTIVE);
+    }
+
+    private void tend(DiskMember running) {
+        checkpoints.releaseIdle();
+        if (!running.group.raft.needsCopy() && running.group.caughtUp()) {
+            seeker.abandon();
+        }
+        running.truncateLog(peers.heard().stream()
+                        .anyMatch(peer -> peer.standing().diskPhase() == DiskPhase.COPYING)
+                || peers.expected().stream()
+                        .anyMatch(peer -> peer.heard() && !peer.standing().diskCaughtUp()));
+        if (!trust.inDoubt() && running.group.isSettledVoter() && running.group.caughtUp()) {
+            stores.discardSetAside();
+            context.forgetForeseen();
+            seenSeated.addAll(context.config().allSeats());
+        }
+        if (!unreadDamage.isEmpty() && othersCanCommit(running.group.raft.log().configuration())) {
+            giveUp("it is damaged: " + unreadDamage);
+        }
+    }
+
+    private boolean othersCanCommit(Configuration voters) {
+        List<Member> working = peers.present().stream()
+                .filter(peer -> peer.standing().diskHealthy() && peer.standing().diskCaughtUp())
+                .filter(peer -> peer.report().disk().configuration().equals(voters))
+                .map(Peer::disk)
+                .toList();
+        return !voters.isJoint() && voters.hasQuorum(working::contains);
+    }
+
+    /** The term is stored first: no leader older than the checkpoint's source may be told that we hold its entries. */
+    private void install(CheckpointFetch fetched, Ballot ballot) {
+        putDown();
+        unreadDamage = "";
+        Ballot next = fetched.sourceTerm() > ballot.term() ? new Ballot(fetched.sourceTerm(), null) : ballot;
+        Runnable finish = () -> fetched.installation().finish(life.during(this::open));
+        context.ports
+                .logStore()
+                .write(new WriteBatch().put(LogKeys.BALLOT, RaftCodec.encode(next)), true, life.during(finish));
+    }
+
+    /** For a disk whose content no other node may have. Its files stay until an operator deletes them. */
+    private void giveUpKeepingFiles(String reason) {
+        endBoot();
+        stores.keepSetAside(() -> giveUp(reason));
+    }
+
+    /** The id goes first, with the log, so that a crash half way leaves no voter that has forgotten something. */
+    private void giveUp(String reason) {
+        Coverage.DISK_VOTE_GIVEN_UP.mark();
+        LOG.warn(
+                "This node's disk gives up its vote, sets its files aside and rejoins as a stranger, because {}",
+                reason);
+        identity = null;
+        trust.startAfresh();
+        trust.forgetEra();
+        writeFailure.end();
+        unreadDamage = "";
+        stores.doomBoth();
+        recover();
+    }
+
+    /** Starts from the files as a new process would, with a new boot to be checked. A doomed disk stays doomed. */
+    private void recover() {
+        endBoot();
+        stores.reopen(this::open, () -> emptyTables(context.bootstrapConfig()));
+    }
+
+    private void emptyTables(@Nullable BootstrapConfig bootstrapConfig) {
+        store(
+                DiskIdentity.stranger(0, bootstrapConfig),
+                stores.doomTables(() -> begin(DiskIdentity.stranger(context.newId(), bootstrapConfig))));
+    }
+
+    /** A new id has promised nothing, so nobody else needs to vouch for it. */
+    private void begin(DiskIdentity fresh) {
+        trust.startAfresh();
+        trust.flushCounter.vouchFor(fresh, 0);
+        store(fresh, this::open);
+    }
+
+    private void endBoot() {
+        putDown();
+        bootCheck = null;
+        bootAccepted = false;
+    }
+
+    private void putDown() {
+        life.end();
+        eraTransition.interrupt();
+        haltedAt = Long.MAX_VALUE;
+        joining = false;
+        image = null;
+        enter(DiskPhase.OPENING);
+        dropCheckpoints();
+        if (replay != null) {
+            replay.close();
+            replay = null;
+        }
+        DiskMember running = member;
+        member = null;
+        if (running != null) {
+            running.close();
+        }
+    }
+
+    private void dropCheckpoints() {
+        checkpoints.releaseAll();
+        seeker.abandon();
+    }
+
+    private void noteAcknowledgements() {
+        if (member != null) {
+            Raft raft = member.group.raft;
+            for (Progress progress : raft.progress()) {
+                witness.noteAcknowledged(
+                        progress.member(),
+                        Math.min(progress.acknowledged(), raft.log().commitIndex()));
+            }
+        }
+    }
+
+    private @Nullable RaftLog log() {
+        if (member != null) {
+            return member.group.raft.log();
+        }
+        return phase == DiskPhase.CHECKING ? checkedLog : null;
+    }
+
+    private void enter(DiskPhase next) {
+        phase = next;
+        context.requestReview();
+    }
+
+    private void store(DiskIdentity next, Runnable done) {
+        DiskIdentity stored = next.atLeastAt(context.levels.current());
+        storedLevel = stored.level();
+        context.ports
+                .logStore()
+                .write(new WriteBatch().put(LogKeys.IDENTITY, stored.encode()), true, life.during(done));
+        // An older release reads that identity first, and refuses the folder.
+        if (storedLevel >= FeatureLevel.RELEASE_0_6) {
+            context.ports.logStore().useRedoLog();
+        }
+    }
+}

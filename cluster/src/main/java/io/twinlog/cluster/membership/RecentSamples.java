@@ -1,0 +1,69 @@
+package io.twinlog.cluster.membership;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The latest measurements of one duration or rate, oldest first. */
+public final class RecentSamples {
+    private static final int MOST = 256;
+
+    private record Timing(long at, long nanos) {}
+
+    private final List<Timing> timings = new ArrayList<>();
+
+    public void add(long at, long nanos) {
+        if (timings.size() == MOST) {
+            timings.removeFirst();
+        }
+        timings.add(new Timing(at, Math.max(0, nanos)));
+    }
+
+    /** Corrects the measurements that were added at that time. */
+    void shorten(long at, long nanos) {
+        timings.replaceAll(timing -> timing.at() == at ? new Timing(at, Math.max(0, timing.nanos() - nanos)) : timing);
+    }
+
+    public void clear() {
+        timings.clear();
+    }
+
+    public long count(long from) {
+        return timings.stream().filter(timing -> timing.at() >= from).count();
+    }
+
+    /** What a third of the measurements in that time reached, so one pause does not show. Zero if there are none. */
+    public long usual(long from, long until) {
+        return third(2, from, until);
+    }
+
+    /** What two thirds of them reached, so a run of lost packets does not show either. */
+    public long standing(long from, long until) {
+        return third(1, from, until);
+    }
+
+    private long third(int which, long from, long until) {
+        long[] sorted = timings.stream()
+                .filter(timing -> timing.at() >= from && timing.at() < until)
+                .mapToLong(Timing::nanos)
+                .sorted()
+                .toArray();
+        return sorted.length == 0 ? 0 : sorted[sorted.length * which / 3];
+    }
+
+    /** When each run of measurements began that exceed the quickest by the margin. One lost packet makes one run. */
+    public List<Long> stalls(long from, long marginNanos) {
+        List<Timing> recent =
+                timings.stream().filter(timing -> timing.at() >= from).toList();
+        long quickest = recent.stream().mapToLong(Timing::nanos).min().orElse(0);
+        List<Long> starts = new ArrayList<>();
+        boolean stalled = false;
+        for (Timing timing : recent) {
+            boolean slow = timing.nanos() - quickest > marginNanos;
+            if (slow && !stalled) {
+                starts.add(timing.at());
+            }
+            stalled = slow;
+        }
+        return starts;
+    }
+}

@@ -1,0 +1,165 @@
+package io.twinlog.node.integrity;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Storage;
+import io.twinlog.transactions.state.TableRef;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What nodes tell each other about their checksums. */
+sealed interface ChecksumMessage {
+    /** The first byte of every note. The engine's other messages begin with a small number. */
+    int PREFIX = 0xFF;
+
+    int QUESTION = 0;
+    int ANSWER = 1;
+    int FINDINGS = 2;
+    int VERDICT = 3;
+
+    /** Only for a lock manager that asks for it. Release 0.5 passes over an answer's origin and a verdict's scope. */
+    int FINDINGS_WITH_ORIGINS = 4;
+
+    /** An appeal is sent as a verdict with this id. No comparison has it, so release 0.5 takes no notice. */
+    long APPEAL = 0;
+
+    /** Likewise. */
+    long INVALIDATE_MEMORY = 2;
+
+    long INVALIDATE_DISK = 4;
+
+    /** Gives the sender's checksum, and asks for the receiver's at the same place. */
+    record Question(ChecksumSample reading) implements ChecksumMessage {}
+
+    /** @param origin see {@link Origins} */
+    record Answer(ChecksumSample reading, @Nullable String origin) implements ChecksumMessage {}
+
+    /** Asks the lock manager for a full comparison. */
+    record Appeal() implements ChecksumMessage {}
+
+    /** Asks the lock manager for an {@link io.twinlog.transactions.state.Invalidation}. */
+    record Invalidate(Storage storage) implements ChecksumMessage {}
+
+    enum Stage {
+        READING,
+        FINISHED,
+        /** The node missed a step, or its tables were replaced. */
+        SPOILED,
+        /** It was found to differ by a running checksum. */
+        DIVERGED
+    }
+
+    /**
+     * How far a node has come with a full comparison. It is repeated to the lock manager until a {@link Verdict} comes.
+     *
+     * @param progress grows while the node works on it
+     * @param tallies empty until it has finished
+     */
+    record Findings(
+            long verification,
+            String node,
+            Stage stage,
+            long progress,
+            long divergences,
+            @Nullable String memoryOrigin,
+            @Nullable String diskOrigin,
+            Map<TableRef, RowDigest> digests)
+            implements ChecksumMessage {}
+
+    /** What a full comparison has shown. */
+    enum Scope {
+        /** Too few seats were compared, or the result was not recorded. Release 0.5 records none. */
+        PARTIAL,
+        /** A majority was compared, and every difference is recorded as a dispute. */
+        RECORDED,
+        /** All seats are the same. */
+        CLEAN
+    }
+
+    /** Ends a full comparison. It lists the tables for which the receiver is to be rebuilt. */
+    record Verdict(long verification, List<TableRef> differing, Scope scope) implements ChecksumMessage {}
+
+    default byte[] encode() {
+        ByteSink out = new ByteSink().writeByte(PREFIX);
+        switch (this) {
+            case Question question -> question.reading().write(out.writeByte(QUESTION));
+            case Answer answer -> {
+                answer.reading().write(out.writeByte(ANSWER));
+                if (answer.origin() != null) {
+                    out.writeString(answer.origin());
+                }
+            }
+            case Appeal _ -> out.writeByte(VERDICT).writeLong(APPEAL).writeList(List.of(), TableRef::write);
+            case Invalidate(Storage storage) ->
+                out.writeByte(VERDICT)
+                        .writeLong(storage == Storage.DISK ? INVALIDATE_DISK : INVALIDATE_MEMORY)
+                        .writeList(List.of(), TableRef::write);
+            case Findings findings -> {
+                out.writeByte(findings.diskOrigin() == null ? FINDINGS : FINDINGS_WITH_ORIGINS)
+                        .writeLong(findings.verification())
+                        .writeString(findings.node());
+                out.writeByte(findings.stage().ordinal())
+                        .writeVarLong(findings.progress())
+                        .writeVarLong(findings.divergences());
+                if (findings.memoryOrigin() != null && findings.diskOrigin() != null) {
+                    out.writeString(findings.memoryOrigin()).writeString(findings.diskOrigin());
+                }
+                findings.digests().forEach((table, digest) -> {
+                    table.write(out);
+                    out.writeVarLong(digest.rows()).writeLong(digest.sum());
+                });
+            }
+            case Verdict verdict -> {
+                out.writeByte(VERDICT)
+                        .writeLong(verdict.verification())
+                        .writeList(verdict.differing(), TableRef::write);
+                if (verdict.scope() != Scope.PARTIAL) {
+                    out.writeByte(verdict.scope().ordinal());
+                }
+            }
+        }
+        return out.toByteArray();
+    }
+
+    static ChecksumMessage decode(byte[] bytes) {
+        ByteSource in = new ByteSource(bytes, 1, bytes.length - 1);
+        int kind = in.readByte();
+        return switch (kind) {
+            case QUESTION -> new Question(ChecksumSample.read(in));
+            case ANSWER -> new Answer(ChecksumSample.read(in), in.hasRemaining() ? in.readString() : null);
+            case FINDINGS, FINDINGS_WITH_ORIGINS ->
+                new Findings(
+                        in.readLong(),
+                        in.readString(),
+                        in.readEnum(Stage.values()),
+                        in.readVarLong(),
+                        in.readVarLong(),
+                        kind == FINDINGS ? null : in.readString(),
+                        kind == FINDINGS ? null : in.readString(),
+                        readDigests(in));
+            case VERDICT -> {
+                Verdict verdict = new Verdict(
+                        in.readLong(),
+                        in.readList(TableRef::read),
+                        in.hasRemaining() ? in.readEnum(Scope.values()) : Scope.PARTIAL);
+                long id = verdict.verification();
+                if (id == INVALIDATE_MEMORY || id == INVALIDATE_DISK) {
+                    yield new Invalidate(id == INVALIDATE_DISK ? Storage.DISK : Storage.MEMORY);
+                }
+                yield id == APPEAL ? new Appeal() : verdict;
+            }
+            default -> throw new MalformedException("there is no note of kind " + kind);
+        };
+    }
+
+    private static Map<TableRef, RowDigest> readDigests(ByteSource in) {
+        Map<TableRef, RowDigest> digests = new LinkedHashMap<>();
+        while (in.hasRemaining()) {
+            digests.put(TableRef.read(in), new RowDigest(in.readVarLong(), in.readLong()));
+        }
+        return digests;
+    }
+}

@@ -1,0 +1,116 @@
+package io.twinlog.node.replica;
+
+import io.twinlog.node.leader.EngineContext;
+import io.twinlog.node.leader.LockManager;
+import io.twinlog.node.leader.TimeKeeper;
+import io.twinlog.node.watches.WatchService;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Version;
+import io.twinlog.transactions.admission.HeapBudget;
+import io.twinlog.transactions.execute.LeaseRow;
+import io.twinlog.transactions.execute.ValueText;
+import io.twinlog.transactions.locks.Lock;
+import io.twinlog.transactions.state.MemoryState;
+import io.twinlog.transactions.state.MemoryTables;
+import io.twinlog.transactions.state.TableRef;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator can see of the engine. It holds for the moment at which it is made. */
+public final class EngineInspector {
+    private final EngineContext context;
+    private final MemoryState memory;
+    private final @Nullable LockManager manager;
+
+    EngineInspector(EngineContext context, Role role) {
+        this.context = context;
+        this.memory = context.memory();
+        this.manager = role instanceof Role.Leading leading ? leading.manager() : null;
+    }
+
+    EngineStatus status(
+            int connections, WatchService watches, int waitingOnWorkers, HeapBudget budget, long tableLimitBytes) {
+        MemoryTables tables = memory.tables();
+        Map<String, Long> rows = new TreeMap<>();
+        for (Table table : memory.committed().schema().tables()) {
+            if (!TableRef.of(table).onDisk()) {
+                rows.put(table.name(), tables.table(table.id()).rowCount());
+            }
+        }
+        return new EngineStatus(
+                manager != null,
+                memory.registration(),
+                memory.registeredNode(),
+                new Version(memory.epoch(), memory.committed().position()),
+                tables.store().usedBytes(),
+                tables.store().reservedBytes(),
+                tableLimitBytes,
+                context.diskRows().cacheBytes(),
+                context.diskRows().misses(),
+                rows,
+                connections,
+                memory.outcomes().sessionCount(),
+                manager == null ? 0 : manager.locks().count(),
+                waitingOnWorkers,
+                tables.table(TableRef.LEASES.id()).rowCount(),
+                watches.count(),
+                watches.historyBytes(),
+                budget.use(),
+                context.counters().totals());
+    }
+
+    /** Whether disk rows stay past their deadlines until {@link #confirmClock}. */
+    public boolean clockUnconfirmed() {
+        return TimeKeeper.awaitsConfirmation(context);
+    }
+
+    /** See {@link TimeKeeper#confirm}. False unless this node is the lock manager. */
+    public boolean confirmClock() {
+        return manager != null && manager.time().confirm();
+    }
+
+    /** Empty unless this node is the lock manager. */
+    public List<EngineStatus.LockView> locks(int limit) {
+        Map<Integer, String> names =
+                new HashMap<>(Map.of(TableRef.LEASES.id(), "(leases)", TableRef.CATALOG.id(), "(schema)"));
+        for (Table table : memory.schema().tables()) {
+            names.put(table.id(), table.name());
+            table.indexes()
+                    .forEach(index -> names.put(
+                            index.id(), table.name() + " (" + index.definition().name() + ")"));
+        }
+        List<Lock> locks = manager == null ? List.of() : manager.locks().list(limit);
+        return locks.stream()
+                .map(lock -> new EngineStatus.LockView(
+                        lock.owner().serial(),
+                        names.getOrDefault(lock.tableId(), ""),
+                        ValueText.of(Keys.decode(lock.span().from())),
+                        !lock.span().isPrefix(),
+                        lock.exclusive(),
+                        lock.granted(),
+                        lock.owner().isCommitting(),
+                        lock.owner().waiterCount()))
+                .toList();
+    }
+
+    /** How often the loop has stopped the workers. */
+    public long timesStopped() {
+        return context.safepoint().timesStopped();
+    }
+
+    public List<EngineStatus.LeaseView> leases(int limit) {
+        return LeaseRow.all(memory).stream()
+                .limit(limit)
+                .map(lease -> new EngineStatus.LeaseView(
+                        new Version(memory.epoch(), lease.number()).toString(),
+                        lease.ttlMs(),
+                        manager == null ? 0 : manager.remainingMs(lease),
+                        lease.closed(),
+                        lease.principal()))
+                .toList();
+    }
+}

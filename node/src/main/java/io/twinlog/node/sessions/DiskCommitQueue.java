@@ -1,0 +1,43 @@
+package io.twinlog.node.sessions;
+
+import io.twinlog.protocol.Reply;
+import io.twinlog.transactions.admission.AdmissionQueue;
+import io.twinlog.transactions.locks.LockOwner;
+import io.twinlog.transactions.state.CallId;
+import io.twinlog.transactions.state.SchemaChange;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Where workers send the transactions that commit on disk. */
+public interface DiskCommitQueue {
+    /**
+     * A transaction that has run and holds all its locks. Nothing wounds it, times it out or refuses it any more.
+     *
+     * @param growthBytes what has been reserved for it in the memory tables
+     * @param pass its room in the disk log
+     */
+    record Commit(
+            CallId call,
+            byte[] result,
+            @Nullable SchemaChange schemaChange,
+            byte[] writes,
+            LockOwner locks,
+            long growthBytes,
+            AdmissionQueue.Pass pass,
+            Consumer<Reply> caller) {}
+
+    /** From any thread. Throws a {@link io.twinlog.protocol.Failure} while too few disks work. */
+    void checkDisks();
+
+    /**
+     * From any thread. Returns true if a commit with such a result can be taken now, and false if it should wait for
+     * earlier ones. Throws a {@link io.twinlog.protocol.Failure} if waiting is unlikely to help.
+     */
+    boolean checkRoom(long clientId, int resultBytes);
+
+    /** From any thread, for a commit that will be submitted. */
+    void takeRoom(long clientId, int resultBytes);
+
+    /** On the loop, once the entries of the memory log hold all that the transaction read. */
+    void submit(Commit commit);
+}

@@ -1,0 +1,114 @@
+package io.twinlog.node.sessions;
+
+import io.twinlog.ports.Clock;
+import io.twinlog.ports.HeapGauge;
+import io.twinlog.ports.Threads;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Schema;
+import io.twinlog.transactions.admission.HeapBudget;
+import io.twinlog.transactions.commit.Counters;
+import io.twinlog.transactions.commit.Safepoint;
+import io.twinlog.transactions.diskrows.DiskRows;
+import io.twinlog.transactions.execute.Programs;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** What a node's workers share with each other and with the loop. The loop alone changes it. */
+public final class WorkerGroup {
+    final Clock clock;
+    final HeapGauge heap;
+    final Threads threads;
+    final Safepoint safepoint;
+    public final HeapBudget budget;
+    public final Programs programs;
+    final DiskRows diskRows;
+    public final Counters counters;
+    final SchemaFeed schemaFeed;
+    final SchemaFeed plainSchemaFeed;
+    final AtomicInteger sessions = new AtomicInteger();
+
+    private volatile TableView view = new TableView.Unfit();
+    private volatile boolean following;
+    private volatile Reply.Pong pong = new Reply.Pong(0, 0);
+    private volatile Schema schema = Schema.EMPTY;
+    private volatile long suspectBefore;
+
+    public WorkerGroup(
+            Clock clock,
+            HeapGauge heap,
+            Threads threads,
+            Safepoint safepoint,
+            HeapBudget budget,
+            DiskRows diskRows,
+            Counters counters) {
+        this.clock = clock;
+        this.heap = heap;
+        this.threads = threads;
+        this.safepoint = safepoint;
+        this.budget = budget;
+        this.programs = new Programs(budget.programs());
+        this.diskRows = diskRows;
+        this.counters = counters;
+        this.schemaFeed = new SchemaFeed(budget.answers(), true);
+        this.plainSchemaFeed = new SchemaFeed(budget.answers(), false);
+    }
+
+    /** The open sessions of all workers. */
+    public int sessionCount() {
+        return sessions.get();
+    }
+
+    public TableView view() {
+        return view;
+    }
+
+    public void setView(Safepoint.Stopped stopped, TableView newView) {
+        view = newView;
+    }
+
+    /** Whether the node hears from a leader, or a replica from its source. */
+    boolean isFollowing() {
+        return following;
+    }
+
+    /** Makes suspects of the calls that were first sent before this position of the disk log. Zero ends that. */
+    public void suspectCallsBefore(long diskPosition) {
+        suspectBefore = diskPosition;
+    }
+
+    /** Whether the call may have ended the last lock manager, while the cluster could not bear the loss of this one. */
+    boolean suspects(Call call) {
+        Request.FirstSent firstSent = call.encoded.firstSent();
+        return firstSent != null && firstSent.diskPosition() < suspectBefore;
+    }
+
+    /** The answer to a ping. */
+    public Reply.Pong pong() {
+        return pong;
+    }
+
+    /** Runs in each pass. It writes only what has changed, since workers read all of this. */
+    public void note(boolean isFollowing, long epoch, long diskPosition) {
+        if (following != isFollowing) {
+            following = isFollowing;
+        }
+        if (pong.epoch() != epoch || pong.diskPosition() != diskPosition) {
+            pong = new Reply.Pong(epoch, diskPosition);
+        }
+    }
+
+    /** The last that was committed here. */
+    public Schema schema() {
+        return schema;
+    }
+
+    public boolean lacks(Schema committed) {
+        return SchemaEdition.of(schema).precedes(committed);
+    }
+
+    public void setSchema(Schema committed) {
+        schemaFeed.advanceTo(committed);
+        plainSchemaFeed.advanceTo(committed);
+        schema = committed;
+    }
+}

@@ -1,9 +1,0 @@
-package io.twinlog.node.watches;
-
-import java.util.LinkedHashSet;
-import java.util.Set;
-
-/** The watches that one cursor has for one prefix of one table. Groups are compared by identity. */
-final class Group {
-    final Set<Watch> watches = LinkedHashSet.newLinkedHashSet(1);
-}

@@ -1,0 +1,140 @@
+package io.twinlog.node.watches;
+
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Storage;
+import io.twinlog.transactions.state.OldRows;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/**
+ * Watches that are at the same place in the log, so that each entry is read once for them all. It gathers each group's
+ * changes into batches until it is flushed. Batches that go together wake a listener only once.
+ */
+final class WatchCursor {
+    private static final long MOST_HELD_BYTES = 1 << 20;
+
+    /** Either call may take watches from the cursor. */
+    interface Output {
+        /** @param through the end of the last entry that the changes come from */
+        void send(List<WatchStream> watches, List<Reply.Change> changes, long through);
+
+        void end(WatchStream watch, Reply.WatchEnd why);
+    }
+
+    private static final class Batch {
+        final List<Reply.Change> changes = new ArrayList<>();
+        long bytes;
+        long through;
+    }
+
+    private final Output output;
+    private final int fewestToHoldFor;
+    private final WatchIndex audience = new WatchIndex();
+    private final Map<WatchGroup, List<Batch>> held = new LinkedHashMap<>();
+    private long heldBytes;
+
+    /** @param fewestToHoldFor a smaller group of watches is sent its changes at once */
+    WatchCursor(Output output, int fewestToHoldFor) {
+        this.output = output;
+        this.fewestToHoldFor = fewestToHoldFor;
+    }
+
+    boolean isEmpty() {
+        return audience.isEmpty();
+    }
+
+    boolean holdsChanges() {
+        return !held.isEmpty();
+    }
+
+    /** A copy. */
+    List<WatchStream> watches() {
+        return audience.all();
+    }
+
+    /** The watch must need nothing from before the next entry. */
+    void add(WatchStream watch) {
+        audience.add(watch);
+        watch.cursor = this;
+    }
+
+    void remove(WatchStream watch) {
+        audience.remove(watch);
+        watch.cursor = null;
+    }
+
+    void read(byte[] entry, Supplier<OldRows> oldRows, long lastPosition) {
+        WatchIndex.News news = audience.read(entry, oldRows);
+        news.invalidated().forEach(this::endInvalidated);
+        // A batch has one set of column names, so it does not span a change of the schema.
+        boolean alters = !news.alterations().isEmpty();
+        if (alters) {
+            flush();
+        }
+        news.changes().forEach((group, changes) -> gather(group, changes, lastPosition));
+        if (alters || heldBytes > MOST_HELD_BYTES) {
+            flush();
+        }
+        news.alterations().forEach(this::endDropped);
+    }
+
+    private void gather(WatchGroup group, List<Reply.Change> changes, long through) {
+        long bytes = Reply.Changes.heapBytes(changes);
+        List<Batch> batches = held.computeIfAbsent(group, _ -> new ArrayList<>(1));
+        if (batches.isEmpty() || batches.getLast().bytes + bytes > Reply.Changes.SMALL_BYTES) {
+            batches.add(new Batch());
+        }
+        Batch batch = batches.getLast();
+        batch.changes.addAll(changes);
+        batch.bytes += bytes;
+        batch.through = through;
+        heldBytes += bytes;
+        if (group.watches.size() < fewestToHoldFor) {
+            send(group);
+        }
+    }
+
+    /** Sends every batch, and returns how many watches they were for. */
+    int flush() {
+        int watches = 0;
+        for (WatchGroup group : List.copyOf(held.keySet())) {
+            watches += group.watches.size();
+            send(group);
+        }
+        return watches;
+    }
+
+    private void send(WatchGroup group) {
+        for (Batch batch : Objects.requireNonNull(held.remove(group))) {
+            heldBytes -= batch.bytes;
+            if (!group.watches.isEmpty()) {
+                output.send(List.copyOf(group.watches), batch.changes, batch.through);
+            }
+        }
+    }
+
+    /** It comes before the entry's changes, which would let a client resume beyond it on another node. */
+    private void endInvalidated(Storage storage, long position) {
+        flush();
+        for (WatchStream watch : watches()) {
+            if (watch.table.definition().storage() == storage && position > watch.position) {
+                output.end(watch, Reply.WatchEnd.GAP);
+            }
+        }
+    }
+
+    private void endDropped(WatchIndex.Alteration alteration) {
+        if (alteration.droppedTable().isEmpty()) {
+            return;
+        }
+        for (WatchStream watch : watches()) {
+            if (watch.table.name().equals(alteration.droppedTable()) && alteration.position() > watch.position) {
+                output.end(watch, Reply.WatchEnd.TABLE_DROPPED);
+            }
+        }
+    }
+}

@@ -1,0 +1,276 @@
+package io.twinlog.node.watches;
+
+import io.twinlog.cluster.Logs;
+import io.twinlog.ports.Clock;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.TableIdentity;
+import io.twinlog.protocol.Version;
+import io.twinlog.protocol.WatchTarget;
+import io.twinlog.protocol.wire.Wire;
+import io.twinlog.transactions.admission.ClientConnection;
+import io.twinlog.transactions.state.MemoryState;
+import io.twinlog.transactions.state.OldRows;
+import io.twinlog.transactions.state.PastTables;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Every watch on this node. A live watch is fed as entries are applied. One that starts in the past, or whose client
+ * is slow, holds only its place in the history and reads from there; if that place is dropped, it is told of the gap.
+ */
+public final class WatchService implements AutoCloseable {
+    private static final long PROGRESS_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** After batches have gone to many watches, the next gather for so long for each of them. That bounds the replies in a second. */
+    private static final long GATHER_NANOS_PER_WATCH = TimeUnit.MICROSECONDS.toNanos(200);
+
+    private static final long LONGEST_GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    /** The most watches fit while their prefixes average 128 bytes. */
+    private static final long MOST_HEAP_BYTES = 20 << 20;
+
+    private final Freshness freshness;
+    private final ChangeHistory history;
+    private final Supplier<MemoryState> memory;
+    private final Clock clock;
+    private final Delivery delivery;
+    private final WatchCursor live;
+    private final CatchUp catchUp;
+    private final Map<ClientConnection, Map<Long, WatchStream>> byConnection = new LinkedHashMap<>();
+
+    private Version applied = Version.ZERO;
+    private int count;
+    private long heapBytes;
+    private long nextProgressNanos;
+    private long nextFlushNanos = Long.MIN_VALUE;
+
+    /** @param whenCurrent runs an action once this node has applied all that was acknowledged until now, or never */
+    public WatchService(
+            Logs logs, Clock clock, long historyBytes, Consumer<Runnable> whenCurrent, Supplier<MemoryState> memory) {
+        this.memory = memory;
+        this.freshness = new Freshness(whenCurrent);
+        this.history = new ChangeHistory(logs, historyBytes);
+        this.clock = clock;
+        Output output = new Output();
+        live = new WatchCursor(output, 2);
+        catchUp = new CatchUp(history, this::past, output, this::onCaughtUp);
+        delivery = new Delivery(memory, this::onCongested);
+    }
+
+    public int count() {
+        return count;
+    }
+
+    public long historyBytes() {
+        return history.bytes();
+    }
+
+    public void resizeHistory(long bytes) {
+        history.resize(bytes);
+    }
+
+    /** Answers the call, or throws a {@link Failure}. This node must have applied all that was acknowledged before it. */
+    public void start(ClientConnection connection, long sequence, Command.Watch command) {
+        Version after = command.after() == null ? applied : command.after();
+        // A watch that resumes from before a drop has the last changes of that table still to get.
+        Table dropped =
+                after.epoch() == applied.epoch() ? past().droppedAfter(after.position(), command.table()) : null;
+        Table table = dropped != null ? dropped : schema().table(command.table());
+        byte[] prefix = Keys.encodePrefix(table, command.prefix());
+        if (after.compareTo(applied) > 0) {
+            throw ErrorCode.BAD_REQUEST.failure("version " + after + " is in the future; the latest is " + applied);
+        }
+        if (count() >= Limits.WATCHES_PER_NODE) {
+            throw ErrorCode.OVERLOADED.failure("this node serves its limit of " + Limits.WATCHES_PER_NODE + " watches");
+        }
+        Map<Long, WatchStream> siblings = byConnection.computeIfAbsent(connection, _ -> new LinkedHashMap<>());
+        Failure.checkLimit(siblings.size() + 1L, Limits.WATCHES_PER_CONNECTION, "watches on a connection");
+        cancel(connection, sequence);
+        WatchStream watch = new WatchStream(connection, sequence, table, prefix, after.position());
+        if (heapBytes + watch.heapBytes() > MOST_HEAP_BYTES) {
+            throw ErrorCode.OVERLOADED.failure("the prefixes of this node's watches are too long for it to take more");
+        }
+        count++;
+        heapBytes += watch.heapBytes();
+        siblings.put(sequence, watch);
+        connection.send(new Reply.Done(
+                sequence,
+                after.epoch(),
+                after.position(),
+                targetOf(table, after).encode()));
+        if (after.epoch() < applied.epoch()) {
+            end(watch, Reply.WatchEnd.RESET);
+        } else if (after.equals(applied)) {
+            connection.send(new Reply.Changes(sequence, table.id(), List.of(), applied));
+            live.add(watch);
+        } else {
+            catchUp.add(watch);
+        }
+    }
+
+    /** No table has had a version in epoch zero, so a watch from there gets its table only after its reset. */
+    private WatchTarget targetOf(Table table, Version after) {
+        if (after.epoch() == 0) {
+            return WatchTarget.UNKNOWN;
+        }
+        TableIdentity identity = schema().identities().of(table.id());
+        return new WatchTarget(
+                table.id(), identity.madeIn(), identity.nameFreedAt().compareTo(after) > 0);
+    }
+
+    private Schema schema() {
+        return memory.get().committed().schema();
+    }
+
+    private PastTables past() {
+        return memory.get().pastTables();
+    }
+
+    public void cancel(ClientConnection connection, long sequence) {
+        Map<Long, WatchStream> siblings = byConnection.get(connection);
+        WatchStream watch = siblings == null ? null : siblings.remove(sequence);
+        if (watch != null) {
+            heapBytes -= watch.heapBytes();
+            count--;
+            if (watch.cursor != null) {
+                watch.cursor.remove(watch);
+            } else {
+                catchUp.remove(watch);
+            }
+        }
+    }
+
+    public void cancelAll(ClientConnection connection) {
+        List.copyOf(byConnection.getOrDefault(connection, Map.of()).keySet())
+                .forEach(sequence -> cancel(connection, sequence));
+        byConnection.remove(connection);
+    }
+
+    /** The tables now stand at this version with no known past: a new epoch, or a copy. */
+    public void restartAt(Version version) {
+        Reply.WatchEnd why = version.epoch() > applied.epoch() ? Reply.WatchEnd.RESET : Reply.WatchEnd.UNAVAILABLE;
+        applied = version;
+        history.clear();
+        endAll(why);
+    }
+
+    /** Takes a committed entry, and the rows that it replaced. */
+    public void onApplied(long logIndex, byte[] entry, OldRows oldRows, long lastPosition) {
+        if (lastPosition == applied.position()) {
+            return;
+        }
+        applied = new Version(applied.epoch(), lastPosition);
+        history.add(logIndex, lastPosition, oldRows);
+        catchUp.onApplied(entry, oldRows);
+        if (!live.isEmpty()) {
+            live.read(entry, () -> oldRows, lastPosition);
+        }
+    }
+
+    private void onCongested(WatchStream watch) {
+        Objects.requireNonNull(watch.cursor).remove(watch);
+        catchUp.add(watch);
+    }
+
+    private void onCaughtUp(WatchStream watch) {
+        watch.position = applied.position();
+        watch.reportProgress(applied);
+        live.add(watch);
+    }
+
+    /** Returns the nanoseconds until it has more to do. */
+    public long poll(long nowNanos) {
+        if (count() == 0) {
+            freshness.assume(nowNanos);
+        } else if (!freshness.check(nowNanos)) {
+            endAll(Reply.WatchEnd.UNAVAILABLE);
+        }
+        if (count() == 0) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNanos >= nextProgressNanos) {
+            nextProgressNanos = nowNanos + PROGRESS_PERIOD_NANOS;
+            live.flush();
+            byConnection.forEach((connection, watches) -> reportProgress(connection, watches.values()));
+        }
+        catchUp.poll(nowNanos);
+        return nextProgressNanos - nowNanos;
+    }
+
+    /** Sends the batches that several watches share, if they are due. Returns the nanoseconds until it has more to do. */
+    public long endPass() {
+        if (count == 0) {
+            return Long.MAX_VALUE;
+        }
+        long now = clock.nowNanos();
+        if (live.holdsChanges() && now >= nextFlushNanos) {
+            nextFlushNanos = now + Math.min(live.flush() * GATHER_NANOS_PER_WATCH, LONGEST_GATHER_NANOS);
+        }
+        return Math.min(catchUp.waitNanos(now), live.holdsChanges() ? nextFlushNanos - now : Long.MAX_VALUE);
+    }
+
+    /** The live cursor must hold no changes. */
+    private void reportProgress(ClientConnection connection, Collection<WatchStream> watches) {
+        if (connection.congested()) {
+            return;
+        }
+        List<Long> lagging = new ArrayList<>();
+        boolean moved = false;
+        for (WatchStream watch : watches) {
+            if (!live.equals(watch.cursor)) {
+                lagging.add(watch.sequence);
+            } else if (connection.protocolVersion() < Wire.RELEASE_0_6_VERSION) {
+                watch.reportProgress(applied);
+            } else {
+                moved |= watch.sentThrough < applied.position();
+                watch.noteSent(applied.position());
+            }
+        }
+        if (moved) {
+            connection.send(new Reply.WatchProgress(applied, lagging));
+        }
+    }
+
+    private void endAll(Reply.WatchEnd why) {
+        byConnection.values().stream()
+                .flatMap(watches -> watches.values().stream())
+                .toList()
+                .forEach(watch -> end(watch, why));
+    }
+
+    private void end(WatchStream watch, Reply.WatchEnd why) {
+        cancel(watch.connection, watch.sequence);
+        watch.connection.send(new Reply.WatchEnded(watch.sequence, why, applied));
+    }
+
+    @Override
+    public void close() {
+        history.close();
+    }
+
+    private final class Output implements WatchCursor.Output {
+        @Override
+        public void send(List<WatchStream> watches, List<Reply.Change> changes, long through) {
+            delivery.send(watches, changes, new Version(applied.epoch(), through));
+        }
+
+        @Override
+        public void end(WatchStream watch, Reply.WatchEnd why) {
+            WatchService.this.end(watch, why);
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package io.twinlog.raft;
+
+import java.util.random.RandomGenerator;
+
+/** The world outside one member. None of these may call back into {@link Raft}. */
+public interface RaftHost {
+    /** A monotonic time. It decides only when things are tried, never whether they are safe. */
+    long nowNanos();
+
+    RandomGenerator random();
+
+    void send(Member to, Message message);
+
+    /** For a small message that need not stay behind the entries that were sent before it. */
+    default void sendAhead(Member to, Message message) {
+        send(to, message);
+    }
+
+    /** Asked whenever this member leads and is about to send. */
+    default Flow flow() {
+        return Flow.DIRECT;
+    }
+
+    /** A leader's heartbeats come at least this often, whatever its own {@link Tuning}, since others may be less patient. */
+    default long longestHeartbeatNanos() {
+        return Long.MAX_VALUE;
+    }
+
+    /** Members with the same answer are close to each other. */
+    default String rackOf(Member member) {
+        return "";
+    }
+}

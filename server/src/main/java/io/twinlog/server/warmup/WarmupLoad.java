@@ -1,0 +1,154 @@
+package io.twinlog.server.warmup;
+
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Prepared;
+import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
+import io.twinlog.cluster.Seat;
+import io.twinlog.ports.Clock;
+import io.twinlog.protocol.LeaseId;
+import io.twinlog.server.security.Tokens;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads a toy cluster of three nodes until the JVM has compiled a lock manager's code. The nodes have real threads, sockets,
+ * clients and clocks, because code that was compiled without them is thrown away when it first meets a race or another class. For
+ * the same reason the lead moves, and calls sometimes pile up, as they do after a real failover.
+ */
+final class WarmupLoad implements AutoCloseable {
+    /** Each leads for a while, and sends its entries in the way that it is named after. */
+    private static final List<String> DELIVERIES = List.of("auto", "direct", "rotating");
+
+    private static final int CALLERS = 6;
+    private static final int ENROLMENTS = 500;
+    private static final int LARGEST_BURST = 256;
+    private static final int OPEN_BURSTS = 8;
+    private static final int PILED_BURSTS = 96;
+    private static final int ACTS = 16;
+    private static final List<Integer> HAND_OVERS_AFTER_ACTS = List.of(4, 10);
+    private static final int INTERACTIVE_ONE_IN = 16;
+    private static final Duration PAUSE = Duration.ofMillis(60);
+    private static final Duration RENEWED_LEASE_TTL = Duration.ofSeconds(1);
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    private final String token = Tokens.generate();
+    private final List<ToyServer> servers = new ArrayList<>();
+    private final List<Seat> seats = new ArrayList<>();
+    private final List<Twinlog> clients = new ArrayList<>();
+    private final List<Prepared> programs =
+            WarmupTraffic.programs().stream().map(Steps::prepare).toList();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Queue<CompletableFuture<Void>> bursts = new ArrayDeque<>();
+    private final Supplier<Clock> clocks;
+    private final BooleanSupplier isWanted;
+    private volatile @Nullable Throwable bug;
+
+    /** @param isWanted the warm-up is broken off as soon as this is false */
+    WarmupLoad(Supplier<Clock> clocks, BooleanSupplier isWanted) {
+        this.isWanted = isWanted;
+        this.clocks = clocks;
+        DELIVERIES.forEach(name -> servers.add(new ToyServer(name, token, thrown -> bug = thrown)));
+    }
+
+    /** Returns how many calls it made, which is fewer if it was broken off. */
+    int run(int calls) {
+        servers.forEach(server -> seats.add(server.listen()));
+        servers.forEach(server -> server.start(seats, clocks.get()));
+        Twinlog first = connect();
+        WarmupTraffic.tables().forEach(first.tables()::create);
+        var _ = first.leases().hold(RENEWED_LEASE_TTL, _ -> {});
+        WarmupTraffic traffic = new WarmupTraffic(holdLease(first));
+        send(first, traffic.enrolments(ENROLMENTS)).join();
+
+        // Most applications name the epoch that their calls are meant for, and some do not.
+        List<Twinlog> callers = new ArrayList<>(List.of(first));
+        while (callers.size() < CALLERS) {
+            callers.add(connect().inEpoch(first.epoch()));
+        }
+        int made = 0;
+        for (int act = 1; act <= ACTS && isWanted.getAsBoolean(); act++) {
+            traffic.use(holdLease(first));
+            boolean piles = act % 2 == 0;
+            if (piles) {
+                servers.forEach(server -> server.pauseIfFollowing(PAUSE));
+            }
+            made += load(callers, traffic, Math.ceilDiv(calls, ACTS), piles ? PILED_BURSTS : OPEN_BURSTS);
+            if (HAND_OVERS_AFTER_ACTS.contains(act) && isWanted.getAsBoolean()) {
+                servers.forEach(ToyServer::handOverIfLeading);
+            }
+        }
+        bursts.forEach(this::awaitIfWanted);
+        if (bug != null) {
+            throw new IllegalStateException("a toy node has stopped", bug);
+        }
+        return made;
+    }
+
+    private int load(List<Twinlog> callers, WarmupTraffic traffic, int calls, int openBursts) {
+        int made = 0;
+        while (made < calls && isWanted.getAsBoolean()) {
+            List<WarmupTraffic.Draw> draws = traffic.next(1 + random.nextInt(1 + random.nextInt(LARGEST_BURST)));
+            Twinlog caller = callers.get(random.nextInt(CALLERS));
+            boolean interactive = openBursts == OPEN_BURSTS && random.nextInt(INTERACTIVE_ONE_IN) == 0;
+            bursts.add(interactive ? transact(caller, draws) : send(caller, draws));
+            made += draws.size();
+            while (bursts.size() > openBursts) {
+                awaitIfWanted(bursts.remove());
+            }
+        }
+        return made;
+    }
+
+    /** A node that has taken over needs its cores for real calls, so the open ones here are abandoned. */
+    private void awaitIfWanted(CompletableFuture<Void> burst) {
+        if (isWanted.getAsBoolean()) {
+            burst.join();
+        }
+    }
+
+    private static LeaseId holdLease(Twinlog db) {
+        return db.leases().hold(WarmupTraffic.LEASE_TTL, _ -> {}).id();
+    }
+
+    private Twinlog connect() {
+        clients.add(Twinlog.options(seats.stream().map(Seat::address).toList())
+                .token(token)
+                .timeout(PATIENCE)
+                .connect());
+        return clients.getLast();
+    }
+
+    private CompletableFuture<Void> send(Twinlog db, List<WarmupTraffic.Draw> draws) {
+        return allOf(
+                draws.stream().map(draw -> db.runAsync(programs.get(draw.program()), Arguments.of(draw.arguments()))));
+    }
+
+    private static CompletableFuture<Void> transact(Twinlog db, List<WarmupTraffic.Draw> draws) {
+        return allOf(draws.stream()
+                .map(draw -> CompletableFuture.runAsync(
+                        () -> db.transact(transaction -> WarmupTraffic.claim(transaction, draw)),
+                        Thread::startVirtualThread)));
+    }
+
+    private static CompletableFuture<Void> allOf(Stream<CompletableFuture<?>> calls) {
+        return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(Twinlog::close);
+        // Or the others would dial a server again while its loop ends.
+        servers.forEach(ToyServer::stopListening);
+        servers.forEach(ToyServer::close);
+    }
+}

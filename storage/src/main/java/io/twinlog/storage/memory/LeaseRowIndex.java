@@ -1,0 +1,333 @@
+package io.twinlog.storage.memory;
+
+import io.twinlog.storage.offheap.AddressSpace;
+import io.twinlog.storage.offheap.ChunkSupply;
+import io.twinlog.storage.offheap.Memory;
+import io.twinlog.storage.offheap.Touches;
+import java.util.Arrays;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For each lease, the addresses of the rows that one thread has written under it. A write appends one, and a delete does
+ * nothing, so threads share nothing here. A row list that fills up drops the addresses that no longer hold a row of its
+ * lease, and grows only if most still do.
+ *
+ * <p>A lease with a large share of all rows is <i>unlisted</i> and costs nothing more. When it ends, a
+ * {@link HeapWalk} lists its rows again, which is in proportion to them anyway.
+ */
+final class LeaseRowIndex {
+    // A row list is a block: the header, whose value length is the count; its name; and tagged addresses.
+    private static final int NAME = Block.HEADER_BYTES;
+    private static final int ADDRESSES = NAME + Long.BYTES;
+    private static final int MOST_ADDRESSES = (SizeClass.MAX_BYTES - ADDRESSES) / Long.BYTES;
+    private static final int FEWEST_ADDRESSES = 2;
+
+    /** A row list that outgrows a block is split into this many. A name is the lease, then 0 for the whole or a part from 1 on. */
+    private static final int PARTS = 16;
+
+    private static final int PART_BITS = 5;
+
+    // In place of a block, under the name of the whole.
+    private static final long NONE = 0;
+    private static final long SPLIT = -1;
+    private static final long UNLISTED = -2;
+
+    /** A lease is unlisted once it has this many rows, if they are also this share of all. */
+    private static final int UNLISTED_ROWS = 2048;
+
+    private static final int UNLISTED_DIVISOR = 256;
+
+    /** The stale addresses that one visit passes over. */
+    private static final int MOST_PASSED = 2048;
+    /** The blocks that one step of a walk passes over. */
+    private static final int MOST_WALKED = 32 << 10;
+
+    private static final int MOST_WAITING = 64;
+    private static final long SPREAD = 0x9E3779B97F4A7C15L;
+
+    private final TableSet set;
+    private final Allocator allocator;
+
+    /** Each thread has one, on the heap. At this load the most leases take 2 MiB, and at the usual one twice that. */
+    private final Long2LongHashMap blocks = new Long2LongHashMap(8, 0.8f, NONE);
+
+    // Rows that were enrolled and are in no row list yet, and what their leases have under their names.
+    private final long[] waitingLeases = new long[MOST_WAITING];
+    private final long[] waitingAddresses = new long[MOST_WAITING];
+    private final long[] found = new long[MOST_WAITING];
+    private int waitingCount;
+
+    /** While a row list is weeded: its addresses, and an open-addressed set of those seen. */
+    private long[] kept = {};
+
+    private long[] seen = {};
+    private int passed;
+
+    LeaseRowIndex(TableSet set, Allocator allocator) {
+        this.set = set;
+        this.allocator = allocator;
+    }
+
+    /** The varint that starts the row's value, or 0 if values carry no leases. */
+    long leaseOf(long row) {
+        long word = set.leaseRowsOwner < 0 ? 0 : RowLayout.firstWordOfValue(row);
+        long lease = (word >>> (Long.SIZE - Byte.SIZE)) & 0x7F;
+        for (int shift = 7; word < 0; shift += 7) {
+            word <<= Byte.SIZE;
+            lease |= ((word >>> (Long.SIZE - Byte.SIZE)) & 0x7F) << shift;
+        }
+        return lease;
+    }
+
+    /** Runs after a row was written at this address. */
+    void enrol(long row, long leaseBefore) {
+        long lease = leaseOf(row);
+        if (lease != 0 && lease != leaseBefore) {
+            if (waitingCount == waitingLeases.length) {
+                addWaitingOf(this);
+            }
+            waitingLeases[waitingCount] = lease;
+            waitingAddresses[waitingCount++] = tagged(row);
+        }
+    }
+
+    /** Adds the rows that have been enrolled with these row lists or others. Among many leases each row list is a cache miss, and here those overlap. */
+    void addWaitingOf(LeaseRowIndex source) {
+        int count = source.waitingCount;
+        source.waitingCount = 0;
+        for (int i = 0; i < count; i++) {
+            found[i] = blocks.get(name(source.waitingLeases[i], 0));
+        }
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += Memory.getLong(Math.max(0, found[i]));
+        }
+        for (int i = 0; i < count; i++) {
+            sum += found[i] > 0 ? Memory.getLong(cell(found[i], Block.valueLength(found[i]))) : 0;
+        }
+        Touches.keep((int) sum);
+        for (int i = 0; i < count; i++) {
+            if (found[i] != UNLISTED) {
+                add(source.waitingLeases[i], source.waitingAddresses[i]);
+            }
+        }
+    }
+
+    /** Lists the rows that are written under an unlisted lease from now on. Returns false if it was not unlisted. */
+    boolean relist(long lease) {
+        boolean unlisted = blocks.get(name(lease, 0)) == UNLISTED;
+        if (unlisted) {
+            blocks.remove(name(lease, 0));
+        }
+        return unlisted;
+    }
+
+    /**
+     * Enrols and visits the lease's rows among the next blocks of a walk. They are then found again, should their deletion fail.
+     * Returns false at the walk's end.
+     */
+    boolean walk(HeapWalk walk, long lease, LeasedRowVisitor visitor) {
+        // Enrolling may allocate, which leaves the walk valid, as any other write does.
+        for (int left = MOST_WALKED; left > 0; left--) {
+            long block = walk.next();
+            if (block == 0) {
+                return false;
+            }
+            MemoryTable table = tableIfRowOf(block, lease);
+            if (table != null) {
+                enrol(block, 0);
+                if (!visitor.visit(table, keyOf(block), Block.valueLength(block))) {
+                    break;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Returns false if it stopped before the end. */
+    boolean visit(long lease, LeasedRowVisitor visitor) {
+        passed = 0;
+        for (int part = lastPart(lease); part >= 0; part--) {
+            long rowList = blocks.get(name(lease, part));
+            if (rowList > 0 && !visit(rowList, lease, visitor)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** @param freer the allocator of the calling thread */
+    void forget(long lease, Allocator freer) {
+        for (int part = lastPart(lease); part >= 0; part--) {
+            long rowList = blocks.remove(name(lease, part));
+            if (rowList > 0) {
+                freer.free(rowList);
+            }
+        }
+    }
+
+    /** Does nothing if the row list is another thread's. */
+    void moved(long rowList, long copy) {
+        long name = Memory.getLong(copy + NAME);
+        if (blocks.get(name) == rowList) {
+            blocks.put(name, copy);
+        }
+    }
+
+    private void add(long lease, long address) {
+        int part = 0;
+        long rowList = blocks.get(name(lease, 0));
+        if (rowList == UNLISTED) {
+            return;
+        }
+        if (rowList == SPLIT) {
+            part = partOf(address);
+            rowList = blocks.get(name(lease, part));
+        }
+        if (rowList == NONE) {
+            rowList = create(lease, part, FEWEST_ADDRESSES);
+        }
+        int count = Block.valueLength(rowList);
+        if (count < capacity(rowList)) {
+            Memory.putLong(cell(rowList, count), address);
+            Block.setLengths(rowList, 0, count + 1);
+        } else {
+            renew(lease, part, rowList, address);
+        }
+    }
+
+    /** Replaces a full row list with one that has its live addresses, one more, and room. */
+    private void renew(long lease, int part, long full, long address) {
+        int count = weed(full, lease, address);
+        int wanted = FEWEST_ADDRESSES + count * 7 / 4;
+        long rows = part == 0 ? count : (long) count * PARTS;
+        if ((part > 0 && wanted > MOST_ADDRESSES)
+                || (rows >= UNLISTED_ROWS && rows * UNLISTED_DIVISOR >= set.totalRows())) {
+            forget(lease, allocator);
+            blocks.put(name(lease, 0), UNLISTED);
+            return;
+        }
+        allocator.free(full);
+        if (wanted <= MOST_ADDRESSES) {
+            fill(create(lease, part, wanted), kept, count);
+            return;
+        }
+        blocks.put(name(lease, 0), SPLIT);
+        for (long live : Arrays.copyOf(kept, count)) {
+            add(lease, live);
+        }
+    }
+
+    /** Leaves the live addresses, and the new one, in {@link #kept}, each once and in their order. Returns how many. */
+    private int weed(long rowList, long lease, long added) {
+        int count = Block.valueLength(rowList);
+        int slots = Integer.highestOneBit(count + 1) * 4;
+        if (seen.length < slots) {
+            kept = new long[slots / 2];
+            seen = new long[slots];
+        }
+        // The rows are loaded in a loop that does nothing else, so that their cache misses overlap.
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += Memory.getLong(TaggedAddress.blockAt(cell(rowList, i)));
+        }
+        Touches.keep((int) sum);
+        Arrays.fill(seen, 0, slots, 0);
+        int live = 0;
+        for (int i = 0; i <= count; i++) {
+            long address = i == count ? added : Memory.getLong(cell(rowList, i));
+            if (tableOfLive(address, lease) != null && isFirstSight(address, slots)) {
+                kept[live++] = address;
+            }
+        }
+        return live;
+    }
+
+    private boolean isFirstSight(long address, int slots) {
+        int slot = (int) ((address * SPREAD) >>> Integer.SIZE) & (slots - 1);
+        while (seen[slot] != 0 && seen[slot] != address) {
+            slot = (slot + 1) & (slots - 1);
+        }
+        boolean first = seen[slot] == 0;
+        seen[slot] = address;
+        return first;
+    }
+
+    private boolean visit(long rowList, long lease, LeasedRowVisitor visitor) {
+        for (int i = Block.valueLength(rowList) - 1; i >= 0; i--) {
+            long address = Memory.getLong(cell(rowList, i));
+            long row = TaggedAddress.block(address);
+            MemoryTable table = tableOfLive(address, lease);
+            if (table == null) {
+                int last = Block.valueLength(rowList) - 1;
+                Memory.putLong(cell(rowList, i), Memory.getLong(cell(rowList, last)));
+                Block.setLengths(rowList, 0, last);
+            }
+            if (table == null ? ++passed == MOST_PASSED : !visitor.visit(table, keyOf(row), Block.valueLength(row))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /**
+     * Null unless the address holds a row of the lease. While its chunk lives, an address stays the start of a block. The answer may be
+     * wrong for a row that another thread is writing, but if that ends up with this lease, that thread enrols it.
+     */
+    private @Nullable MemoryTable tableOfLive(long address, long lease) {
+        long row = TaggedAddress.block(address);
+        return address == tagged(row) ? tableIfRowOf(row, lease) : null;
+    }
+
+    private @Nullable MemoryTable tableIfRowOf(long block, long lease) {
+        return Block.kind(block) == Block.ROW && leaseOf(block) == lease ? set.live(Block.owner(block)) : null;
+    }
+
+    private long create(long lease, int part, int capacity) {
+        long rowList =
+                allocator.allocate(Block.INDEX, set.leaseRowsOwner, SizeClass.of(ADDRESSES + capacity * Long.BYTES));
+        Memory.putLong(rowList + NAME, name(lease, part));
+        blocks.put(name(lease, part), rowList);
+        return rowList;
+    }
+
+    private static void fill(long rowList, long[] addresses, int count) {
+        for (int i = 0; i < count; i++) {
+            Memory.putLong(cell(rowList, i), addresses[i]);
+        }
+        Block.setLengths(rowList, 0, count);
+    }
+
+    private int lastPart(long lease) {
+        return blocks.get(name(lease, 0)) == SPLIT ? PARTS : 0;
+    }
+
+    /** It depends only on the place within the chunk, since chunks' numbers differ from one run of a simulation to the next. */
+    private static int partOf(long address) {
+        long place = TaggedAddress.block(address) % AddressSpace.CHUNK_BYTES;
+        return 1 + (int) Math.unsignedMultiplyHigh(place * SPREAD, PARTS);
+    }
+
+    private static long tagged(long row) {
+        return TaggedAddress.of(ChunkSupply.SHARED.lifeOf(AddressSpace.chunkOf(row)), row);
+    }
+
+    private static long name(long lease, int part) {
+        return lease << PART_BITS | part;
+    }
+
+    private static int capacity(long rowList) {
+        return (Block.bytes(rowList) - ADDRESSES) / Long.BYTES;
+    }
+
+    private static long cell(long rowList, int index) {
+        return rowList + ADDRESSES + (long) index * Long.BYTES;
+    }
+
+    private static byte[] keyOf(long row) {
+        byte[] key = new byte[Block.keyLength(row)];
+        Memory.read(Block.keyAddress(row), key, 0, key.length);
+        return key;
+    }
+}

@@ -1,0 +1,245 @@
+package io.twinlog.transactions.admission;
+
+import io.twinlog.ports.Clock;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * The way into a stage that holds only so much at a time, such as the disk log. It has two rules. A call waits only if it
+ * can still be answered by its deadline. And credentials, and then their callers, take turns by the weight that they ask for, so neither many calls nor
+ * large ones nor many connections keep another out. Safe on any thread.
+ */
+public final class AdmissionQueue {
+    /** A forecast is trusted to within half of itself. */
+    private static final double MARGIN = 1.5;
+
+    private static final int PASSAGES_AVERAGED = 8;
+
+    private static final Use NO_USE = new Use();
+
+    private enum State {
+        WAITING,
+        ADMITTED,
+        OUT
+    }
+
+    private static final class Use {
+        int waitingCallers;
+        long admittedWeight;
+    }
+
+    private final Clock clock;
+    private final long capacity;
+    private final NavigableSet<Pass> waiting =
+            new TreeSet<>(Comparator.<Pass>comparingLong(pass -> pass.place).thenComparingLong(pass -> pass.arrival));
+
+    private long arrivals;
+    /** The place of the last one admitted. */
+    private long front;
+
+    private long waitingWeight;
+    private int waitingCallers;
+
+    /** Those that have a call waiting or admitted. */
+    private final Map<String, Use> credentials = new HashMap<>();
+
+    private final StageQuota quota;
+    private long admittedWeight;
+    /** How long the last few stayed once they were admitted. */
+    private long passageNanos;
+
+    private boolean open = true;
+
+    /** @param capacity in any unit of weight. What is heavier than that passes alone. */
+    public AdmissionQueue(Clock clock, long capacity) {
+        this.clock = clock;
+        this.capacity = capacity;
+        this.quota = new StageQuota(capacity);
+    }
+
+    public long capacity() {
+        return capacity;
+    }
+
+    public Caller newCaller() {
+        return new Caller();
+    }
+
+    public synchronized boolean hasWaiters() {
+        return !waiting.isEmpty();
+    }
+
+    /** While it is not open, nobody is admitted. */
+    public synchronized void setOpen(boolean isOpen) {
+        if (open != isOpen) {
+            open = isOpen;
+            advance(clock.nowNanos());
+        }
+    }
+
+    private boolean hasRoomFor(Pass pass) {
+        long held = pass.caller.use().admittedWeight;
+        return open
+                && (admittedWeight == 0 || admittedWeight + pass.weight <= capacity)
+                && (held == 0 || held + pass.weight <= quota.weight());
+    }
+
+    private boolean isInTime(Pass pass, long waitNanos, long nowNanos) {
+        return MARGIN * (double) (waitNanos + passageNanos) < (double) pass.deadlineNanos - (double) nowNanos;
+    }
+
+    private void advance(long nowNanos) {
+        while (!waiting.isEmpty() && hasRoomFor(waiting.getFirst())) {
+            Pass next = waiting.getFirst();
+            next.setWaiting(false);
+            // With nobody else in line, a call is admitted whatever the forecast says. That delays no one, and corrects
+            // a forecast that has become too gloomy.
+            if ((admittedWeight == 0 && waiting.isEmpty()) || isInTime(next, 0, nowNanos)) {
+                next.admit(nowNanos);
+            }
+            next.onTurn.run();
+        }
+    }
+
+    /** One caller's record in the line. */
+    public final class Caller {
+        /** Where its last call's share of the line ends. */
+        private long end;
+
+        private long waitingWeight;
+
+        private String credential = "";
+
+        private Caller() {}
+
+        /** Call this before it first joins. */
+        public void belongTo(String name) {
+            credential = name;
+        }
+
+        private void addWaiting(long weight) {
+            int callers = Long.signum(waitingWeight + weight) - Long.signum(waitingWeight);
+            waitingWeight += weight;
+            AdmissionQueue.this.waitingWeight += weight;
+            if (callers != 0) {
+                waitingCallers += callers;
+                addUse(callers, 0);
+            }
+        }
+
+        private Use use() {
+            return credentials.getOrDefault(credential, NO_USE);
+        }
+
+        private void addUse(int callers, long admitted) {
+            Use use = credentials.computeIfAbsent(credential, _ -> new Use());
+            use.waitingCallers += callers;
+            use.admittedWeight += admitted;
+            admittedWeight += admitted;
+            if (use.waitingCallers == 0 && use.admittedWeight == 0) {
+                credentials.remove(credential);
+            }
+        }
+
+        /**
+         * Estimates the wait of this caller's next call. Its own calls come first, and as much again of each other
+         * caller's.
+         */
+        private long forecastNanos() {
+            double ahead =
+                    Math.min((double) AdmissionQueue.this.waitingWeight, (double) waitingWeight * waitingCallers);
+            return (long) ((double) passageNanos * ahead / (double) capacity);
+        }
+
+        /**
+         * Gives a pass that is admitted at once, or waits, or neither if it would come too late.
+         *
+         * @param onTurn is run on any thread when a pass that waited is admitted, or has become too late. It must not block.
+         */
+        public Pass join(long weight, long deadlineNanos, Runnable onTurn) {
+            long now = clock.nowNanos();
+            synchronized (AdmissionQueue.this) {
+                quota.onAsked(credential, now);
+                Pass pass = new Pass(this, weight, deadlineNanos, onTurn);
+                if (hasRoomFor(pass) && (waiting.isEmpty() || pass.place < waiting.getFirst().place)) {
+                    pass.admit(now);
+                } else if (waitingWeight == 0 || isInTime(pass, forecastNanos(), now)) {
+                    pass.setWaiting(true);
+                } else {
+                    return pass;
+                }
+                end = pass.place + weight * Math.max(1, use().waitingCallers);
+                return pass;
+            }
+        }
+    }
+
+    /** One call's place in the line, and then in the stage. */
+    public final class Pass {
+        private final Caller caller;
+        private final long weight;
+        private final long place;
+        private final long arrival = ++arrivals;
+
+        private final long deadlineNanos;
+        private final Runnable onTurn;
+        private long admittedNanos;
+        private volatile State state = State.OUT;
+
+        private Pass(Caller caller, long weight, long deadlineNanos, Runnable onTurn) {
+            this.caller = caller;
+            this.weight = weight;
+            this.place = Math.max(front, caller.end);
+
+            this.deadlineNanos = deadlineNanos;
+            this.onTurn = onTurn;
+        }
+
+        private void setWaiting(boolean waits) {
+            var _ = waits ? waiting.add(this) : waiting.remove(this);
+            state = waits ? State.WAITING : State.OUT;
+            caller.addWaiting(waits ? weight : -weight);
+        }
+
+        private void admit(long nowNanos) {
+            front = Math.max(front, place);
+            caller.addUse(0, weight);
+            admittedNanos = nowNanos;
+            state = State.ADMITTED;
+        }
+
+        public long weight() {
+            return weight;
+        }
+
+        public boolean isAdmitted() {
+            return state == State.ADMITTED;
+        }
+
+        /** Whether it has left, or was found to be too late. */
+        public boolean isOut() {
+            synchronized (AdmissionQueue.this) {
+                return state == State.OUT;
+            }
+        }
+
+        /** Gives up the place, wherever it is. */
+        public void leave() {
+            long now = clock.nowNanos();
+            synchronized (AdmissionQueue.this) {
+                if (state == State.ADMITTED) {
+                    caller.addUse(0, -weight);
+                    quota.onPassed(weight, now - admittedNanos);
+                    passageNanos += (now - admittedNanos - passageNanos) / PASSAGES_AVERAGED;
+                } else if (state == State.WAITING) {
+                    setWaiting(false);
+                }
+                state = State.OUT;
+                advance(now);
+            }
+        }
+    }
+}

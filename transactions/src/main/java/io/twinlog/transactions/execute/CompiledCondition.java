@@ -1,0 +1,109 @@
+package io.twinlog.transactions.execute;
+
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Values;
+import io.twinlog.protocol.program.Condition;
+import java.math.BigDecimal;
+import java.util.Arrays;
+
+/** A compiled {@link Condition}. */
+sealed interface CompiledCondition {
+    record Found(int step) implements CompiledCondition {}
+
+    record Not(CompiledCondition inner) implements CompiledCondition {}
+
+    /** The first check with the deciding value decides. */
+    record ShortCircuit(CompiledCondition[] checks, boolean deciding) implements CompiledCondition {
+        private boolean holds(CallFrame frame) {
+            for (CompiledCondition check : checks) {
+                if (CompiledCondition.holds(check, frame) == deciding) {
+                    return deciding;
+                }
+            }
+            return !deciding;
+        }
+    }
+
+    record Compare(Operand left, Condition.Relation relation, Operand right) implements CompiledCondition {
+        private boolean holds(CallFrame frame) {
+            int a = Operand.valueOf(left, frame);
+            int b = Operand.valueOf(right, frame);
+            int order = order(frame, a, b);
+            return switch (relation) {
+                case EQ -> order == 0;
+                case NE -> order != 0;
+                case LT -> order < 0;
+                case LE -> order <= 0;
+                case GT -> order > 0;
+                case GE -> order >= 0;
+                case STARTS_WITH -> startsWith(frame.memory.array(), a, b);
+            };
+        }
+    }
+
+    /** Tests of the class cost less than a call through the interface. */
+    static boolean holds(CompiledCondition check, CallFrame frame) {
+        if (check instanceof Found found) {
+            return frame.hasFound(found.step);
+        } else if (check instanceof Compare compare) {
+            return compare.holds(frame);
+        }
+        return check instanceof Not not ? !holds(not.inner, frame) : ((ShortCircuit) check).holds(frame);
+    }
+
+    /** The two can be compared. */
+    private static boolean startsWith(byte[] array, int a, int b) {
+        if (array[a] == Values.NULL || array[b] == Values.NULL) {
+            return false;
+        } else if (array[a] != Values.STRING && array[a] != Values.BYTES) {
+            throw ErrorCode.WRONG_TYPE.failure("startsWith takes strings or bytes, not " + Values.typeName(array[a]));
+        }
+        int aStart = Values.contentStart(array, a);
+        int bStart = Values.contentStart(array, b);
+        int bEnd = Values.end(array, b);
+        return Arrays.equals(
+                array, aStart, Math.min(Values.end(array, a), aStart + bEnd - bStart), array, bStart, bEnd);
+    }
+
+    /** The order of two values in the frame's memory, which is their order as keys. */
+    static int order(CallFrame frame, int a, int b) {
+        byte[] array = frame.memory.array();
+        int aTag = array[a];
+        int bTag = array[b];
+        if (aTag == Values.NULL || bTag == Values.NULL) {
+            return Integer.compare(aTag, bTag);
+        }
+        if (aTag == Values.INT64 && bTag == Values.INT64) {
+            return Long.compare(Values.bits(array, a), Values.bits(array, b));
+        }
+        if (isNumber(aTag) && isNumber(bTag)) {
+            int rounded = Double.compare(Operand.Sum.toDouble(frame, a) + 0.0, Operand.Sum.toDouble(frame, b) + 0.0);
+            return rounded != 0 || aTag == bTag ? rounded : exactly(array, a).compareTo(exactly(array, b));
+        }
+        boolean emptyBytes =
+                (a == CallFrame.EMPTY && bTag == Values.BYTES) || (b == CallFrame.EMPTY && aTag == Values.BYTES);
+        if (aTag != bTag && !emptyBytes) {
+            throw ErrorCode.WRONG_TYPE.failure(
+                    "cannot compare " + Values.typeName(aTag) + " with " + Values.typeName(bTag));
+        }
+        if (aTag == Values.BOOL) {
+            return Boolean.compare(array[a + 1] != 0, array[b + 1] != 0);
+        }
+        int aStart = Values.contentStart(array, a);
+        int bStart = Values.contentStart(array, b);
+        int aEnd = Values.end(array, a);
+        int bEnd = Values.end(array, b);
+        frame.examine(Math.min(aEnd - aStart, bEnd - bStart));
+        return Arrays.compareUnsigned(array, aStart, aEnd, array, bStart, bEnd);
+    }
+
+    private static boolean isNumber(int tag) {
+        return tag == Values.INT64 || tag == Values.DOUBLE;
+    }
+
+    /** Above 2^53 many an int64 rounds to the same double. */
+    private static BigDecimal exactly(byte[] array, int offset) {
+        long bits = Values.bits(array, offset);
+        return array[offset] == Values.INT64 ? BigDecimal.valueOf(bits) : new BigDecimal(Double.longBitsToDouble(bits));
+    }
+}
