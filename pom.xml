@@ -27,6 +27,7 @@
     <module>artemis</module>
     <module>agent</module>
     <module>bench</module>
+    <module>testing/measure</module>
     <module>testing/faults</module>
     <module>cli</module>
     <module>testing/tools</module>
@@ -151,6 +152,11 @@
       <dependency>
         <groupId>io.twinlog</groupId>
         <artifactId>twinlog-bench</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.twinlog</groupId>
+        <artifactId>twinlog-measure</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

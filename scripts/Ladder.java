@@ -1,10 +1,11 @@
-package io.twinlog.bench.measure;
+package io.twinlog.measure;
 
 import io.twinlog.bench.NodeComparison;
 import io.twinlog.bench.Report;
 import io.twinlog.bench.RunOptions;
 import io.twinlog.bench.Scratch;
 import io.twinlog.bench.load.Figures;
+import io.twinlog.bench.trial.Trial;
 import io.twinlog.bench.wave.WaveOptions;
 import io.twinlog.launcher.NodeSpec;
 

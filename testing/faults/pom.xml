@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.twinlog</groupId>
-      <artifactId>twinlog-bench</artifactId>
+      <artifactId>twinlog-measure</artifactId>
     </dependency>
     <dependency>
       <groupId>io.twinlog</groupId>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.twinlog</groupId>
-      <artifactId>twinlog-bench</artifactId>
+      <artifactId>twinlog-measure</artifactId>
     </dependency>
     <!-- It holds a copy of Agrona, so it comes after the product's. -->
     <dependency>

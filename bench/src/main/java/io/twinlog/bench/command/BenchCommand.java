@@ -5,14 +5,9 @@ import io.twinlog.bench.Report;
 import io.twinlog.bench.RunOptions;
 import io.twinlog.bench.claim.Claims;
 import io.twinlog.bench.claim.TwinlogClaims;
-import io.twinlog.bench.features.FeaturesCommand;
 import io.twinlog.bench.load.Figures;
 import io.twinlog.bench.load.LoadOptions;
 import io.twinlog.bench.load.Workload;
-import io.twinlog.bench.measure.MeasureCommand;
-import io.twinlog.bench.shapes.ShapeOptions;
-import io.twinlog.bench.shapes.ShapeResults;
-import io.twinlog.bench.shapes.ShapeSeries;
 import io.twinlog.bench.wave.Wave;
 import io.twinlog.bench.wave.WaveOptions;
 import io.twinlog.launcher.command.ClientOptions;
@@ -23,10 +18,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** {@code twinlog bench}. */
-@Command(
-        name = "bench",
-        description = "Runs a benchmark, and checks every answer.",
-        subcommands = {MeasureCommand.class, FeaturesCommand.class})
+@Command(name = "bench", description = "Runs a benchmark, and checks every answer.")
 public final class BenchCommand {
     @Command(
             description = "Brokers admit, release and subscribe devices, beside a few disk and mixed transactions.",
@@ -43,21 +35,6 @@ public final class BenchCommand {
     int claim(@Mixin ClientOptions client, @Mixin RunOptions run, @Mixin LoadOptions options) {
         return execute(
                 client, run, progress -> Claims.load(options, new TwinlogClaims(client::options, options), progress));
-    }
-
-    @Command(
-            description = "Runs other schemas than the wave's, drawn from a seed or named, and compares their rates.",
-            sortOptions = false,
-            abbreviateSynopsis = true)
-    int shapes(
-            @Mixin ClientOptions client,
-            @Mixin ShapeOptions shapes,
-            @Mixin RunOptions run,
-            @Mixin LoadOptions options) {
-        PrintStream progress = client.json() ? System.err : System.out;
-        ShapeResults results = new ShapeSeries(shapes, run, options).run(client::options, () -> 0, progress::println);
-        System.out.println(client.json() ? results.toJson().toString() : results.toText());
-        return results.exitCode();
     }
 
     private static int execute(ClientOptions client, RunOptions run, Function<Consumer<String>, Workload> load) {

@@ -8,7 +8,7 @@ import io.twinlog.bench.claim.Claims;
 import io.twinlog.bench.load.Driver;
 import io.twinlog.bench.load.Figures;
 import io.twinlog.bench.load.LoadOptions;
-import io.twinlog.bench.measure.Usage;
+import io.twinlog.bench.trial.Usage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

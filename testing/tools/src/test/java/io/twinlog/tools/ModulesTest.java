@@ -47,8 +47,9 @@ class ModulesTest {
             Map.entry("testing/checker", List.of()),
             Map.entry("testing/workload", List.of("client", "testing/checker")),
             Map.entry("testing/simulation", List.of("node", "registry", "testing/workload")),
-            Map.entry("testing/faults", List.of("bench", "testing/workload")),
-            Map.entry("testing/peers", List.of("bench")),
+            Map.entry("testing/measure", List.of("bench")),
+            Map.entry("testing/faults", List.of("testing/measure", "testing/workload")),
+            Map.entry("testing/peers", List.of("testing/measure")),
             Map.entry("testing/tools", List.of("cli", "testing/faults", "testing/simulation")));
 
     private static final Pattern MODULE = Pattern.compile("<module>(.+)</module>");

@@ -1,6 +1,6 @@
 package io.twinlog.faults.disk;
 
-import io.twinlog.bench.measure.FaultyDisks;
+import io.twinlog.measure.FaultyDisks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

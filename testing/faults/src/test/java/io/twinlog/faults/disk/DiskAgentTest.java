@@ -2,7 +2,6 @@ package io.twinlog.faults.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bench.measure.FaultyDisks;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
@@ -10,6 +9,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
+import io.twinlog.measure.FaultyDisks;
 import io.twinlog.protocol.ColumnType;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -6,7 +6,7 @@ import io.twinlog.bench.claim.Claims;
 import io.twinlog.bench.claim.TwinlogClaims;
 import io.twinlog.bench.load.Figures;
 import io.twinlog.bench.load.Workload;
-import io.twinlog.bench.measure.Usage;
+import io.twinlog.bench.trial.Usage;
 import io.twinlog.bench.wave.Wave;
 import io.twinlog.bench.wave.WaveOptions;
 import io.twinlog.client.Options;

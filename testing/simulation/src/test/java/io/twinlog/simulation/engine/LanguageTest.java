@@ -245,7 +245,7 @@ class LanguageTest extends EngineScenario {
 
     private static Model.Answer decode(Result result, StepResult step, Program program) {
         return switch (step) {
-            case StepResult.Tally flushCounter -> new Model.Answer(step.step(), List.of(), flushCounter.count(), false);
+            case StepResult.Tally tally -> new Model.Answer(step.step(), List.of(), tally.count(), false);
             case StepResult.Count count -> new Model.Answer(step.step(), List.of(), count.count(), false);
             case StepResult.OneRow one ->
                 new Model.Answer(

@@ -1,5 +1,0 @@
-/** Times each feature through Java, HTTP and the command line, one request at a time. */
-@NullMarked
-package io.twinlog.bench.features;
-
-import org.jspecify.annotations.NullMarked;
