@@ -118,3 +118,4 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [The load driver](load-driver.md)
 - [The workloads, exactly](workloads.md)
 - [The baseline](baseline.md)
+- [Modules and names](layout.md)
