@@ -143,6 +143,12 @@ export class Site {
     return Object.assign(client, { received, hadSession: connack.sessionPresent });
   }
 
+  /** Tries again while the server is unavailable, as a device does. @type {Site["connect"]} */
+  connectPatiently = (...words) =>
+    this.connect(...words).catch((error) =>
+      error.code === 3 ? this.connectPatiently(...words) : Promise.reject(error),
+    );
+
   async close() {
     await Promise.all(this.#cleanUps.map((cleanUp) => cleanUp()));
     await this.cluster("down");

@@ -30,9 +30,7 @@ describe("A session on Aedes that a clean start elsewhere has ended is not resum
     return port;
   }
 
-  /** Tries again while the server is unavailable, as a device does. @type {Site["connect"]} */
-  const connect = (...words) =>
-    site.connect(...words).catch((error) => (error.code === 3 ? connect(...words) : Promise.reject(error)));
+  const connect = site.connectPatiently;
 
   /** @param {string} clientId */
   async function resumes(clientId) {

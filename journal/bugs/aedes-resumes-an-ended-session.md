@@ -1,15 +1,22 @@
 # Aedes resumed a session that a clean start had ended
 
-**How it showed.** A device stored a session on Aedes, made a clean start on another broker, and came back. If the agent's answer came after `timeoutMs`, or was lost with the socket, the device then got its old session.
+**How it showed.** A device stored a session on Aedes, made a clean start on another broker, and came back. It got its old session, or that session's messages, in any of these cases:
 
-**Cause.** The admission took the stale mark out of `mqtt_sessions`, and only its answer told the adapter. The adapter threw a late answer away, and never saw a lost one. The next admission found no mark.
+1. The agent's answer came after `timeoutMs`, or was lost with the socket.
+2. Aedes kept its sessions outside its process, and died during the admission. Or its store failed just then.
+3. The device came back to another Aedes with the same store. The first one would later discard the new session.
+4. The store clears only messages that its process has numbered, as the one for Redis does. Aedes's `emptyOutgoingQueue` numbers none.
 
-**Fix.** The agent sends the event `staleSession`, and changes the record only once the socket has taken that line. The adapter remembers it until the ID's next admission.
-The adapter's timeout now only refuses the client. The ID's turn lasts until the agent answers, so a late answer takes the usual path, and cannot pass the device's next admission.
+**Cause.** The admission took the stale mark out of `mqtt_sessions` before the broker had discarded anything. The mark also named a broker, where the session belongs to a store.
 
-Changing the record after the answer was not tried. A crash in between would have the next admission discard the new session, with its messages.
+**Fix.** There is one order: discard, remove the mark, let the device in. An admission leaves the mark, and the adapter's request `discarded` removes it. A crash before that only has the next admission discard again, and no new session exists yet.
+Each Aedes notes its name in its store, and an admission lists all the stale brokers, so any Aedes acts for those that share its store. The adapter numbers each queued message before it clears it.
 
-**Cost.** One line on the socket for each stale session. A broker whose sessions outlast its process can still die between the event and the discard, and then resumes the old session.
+**What failed.** The first fix sent an event before it removed the mark, and kept the news in two sets in memory. That ended only the first case. The event and both sets are gone.
+A session's number, stored by the broker beside the session, would need no request. It was not built, since every broker would need a place for it.
 
-**Test.** `adapters/test/lost-answers.test.js`, with real agents and Aedes. Its cases of a late and a lost answer failed before the fix, and its control passed.
+**Cost.** One more request for each stale session. Aedes reads its store once more for each client with a lasting session, and refuses the client ID `$twinlog`.
+
+**Test.** `adapters/test/lost-answers.test.js` and `stored-sessions.test.js`, with real agents and Aedes. Each case failed before its fix. The store is Aedes's own, kept across brokers, with the Redis store's rule taken from its source.
+With a real Redis, cases 2 and 3 also failed before and passed after. Case 4 did not fail there: that store drops the queue with the last subscription, so only a session without one would keep it.
 A clean start that is refused for its will failed too, until `Sessions` kept the refusing broker in the record.

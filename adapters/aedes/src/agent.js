@@ -26,8 +26,10 @@ export class Connection {
   constructor(admission, close) {
     /** @type {string} */
     this.id = admission.connection;
-    /** @type {boolean} */
-    this.hasStaleSession = admission.staleSession;
+    /** @type {string} */
+    this.broker = admission.broker;
+    /** The brokers whose stored sessions a clean start has ended. @type {string[]} */
+    this.staleOn = admission.staleOn;
     /** @type {string} */
     this.ticket = admission.ticket;
     this.publish = new Topics(admission.publish);
@@ -62,8 +64,8 @@ export class Agent {
   #connections = new Map();
   /** Each sends the request of an admission that still has no answer. @type {Set<() => void>} */
   #admissions = new Set();
-  /** The client IDs whose stored sessions have ended, until their next admission. @type {Set<string>} */
-  #staleSessions = new Set();
+  /** Each fails a confirmation that still has no answer. @type {Set<(error: Error) => void>} */
+  #confirmations = new Set();
 
   /** @param {import("./types.js").Options} options */
   constructor({ socket, warn = console.warn }) {
@@ -71,8 +73,7 @@ export class Agent {
     this.#link = new Link(socket, {
       warn,
       onOpen: () => this.#catchUp(),
-      // This only forgets the clients that have left.
-      onFailure: () => this.#admissions.forEach((send) => send()),
+      onFailure: () => this.#onLostSocket(),
       onEvent: (event) => this.#obey(event),
     });
   }
@@ -95,13 +96,30 @@ export class Agent {
           this.#admissions.delete(send);
           if (answer.error) return reject(new Refusal(answer.error));
           const connection = new Connection(answer, close);
-          if (this.#staleSessions.delete(fields.client)) connection.hasStaleSession = true;
           this.#connections.set(connection.id, connection);
           resolve(connection);
         });
       };
       this.#admissions.add(send);
       send();
+    });
+  }
+
+  /**
+   * Says that the stale sessions of these brokers are gone. If it fails, the client must be refused.
+   * @param {Connection} connection
+   * @param {string[]} brokers
+   * @returns {Promise<void>}
+   */
+  confirmDiscarded(connection, brokers) {
+    return new Promise((resolve, reject) => {
+      if (!this.#link.isOpen) return reject(new Error("Twinlog's agent cannot be reached"));
+      this.#confirmations.add(reject);
+      this.#link.send({ op: "discarded", connection: connection.id, brokers }, (answer) => {
+        this.#confirmations.delete(reject);
+        if (answer.error) reject(new Refusal(answer.error));
+        else resolve();
+      });
     });
   }
 
@@ -116,6 +134,13 @@ export class Agent {
   close() {
     this.#connections.forEach((connection) => clearTimeout(connection.retry));
     this.#link.close();
+  }
+
+  #onLostSocket() {
+    // This only forgets the clients that have left.
+    this.#admissions.forEach((send) => send());
+    this.#confirmations.forEach((fail) => fail(new Error("Twinlog's agent has gone")));
+    this.#confirmations.clear();
   }
 
   #catchUp() {
@@ -149,6 +174,5 @@ export class Agent {
     const connection = this.#connections.get(event.connection);
     if (event.event === "close") connection?.end(event.why, event.publish);
     else if (event.event === "rights") connection?.update(event);
-    else if (event.event === "staleSession") this.#staleSessions.add(event.client);
   }
 }

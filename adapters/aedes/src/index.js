@@ -1,17 +1,15 @@
 import { Agent, Refusal } from "./agent.js";
+import { discardSession, joinStore, RESERVED_ID } from "./sessions.js";
 
 /**
  * @import { Aedes, Client } from "aedes"
  * @import { Connection } from "./agent.js"
+ * @import { Persistence } from "./sessions.js"
  */
 
 /**
  * What the adapter uses of Aedes beyond its type declarations.
  * @typedef {Client & { subscriptions: Record<string, unknown> }} Subscriber
- * @typedef {object} Persistence
- * @property {(client: Client) => Promise<void>} cleanSubscriptions
- * @property {(client: Client, filters: string[]) => Promise<void>} removeSubscriptions
- * @property {(client: Client) => Promise<void>} [cleanIncoming]
  */
 
 const UNAVAILABLE = 3;
@@ -113,6 +111,9 @@ class Admissions {
   /** @type {Admissions["admit"]} */
   async #admitNow(client, user, passwordBase64, willTopic) {
     if (client.closed) throw new Error("the client has left");
+    if (client.id === RESERVED_ID) {
+      throw new Refusal({ code: "denied", reason: "bad_id", message: "the client ID is reserved" });
+    }
     const request = {
       client: client.id,
       user,
@@ -128,7 +129,7 @@ class Admissions {
     );
     if (client.conn.destroyed) this.#agent.release(connection);
     else client.conn.once("close", () => this.#agent.release(connection));
-    if (connection.hasStaleSession) await this.#discardSession(client);
+    if (!client.clean) await this.#discardIfStale(client, connection);
     if (client.conn.destroyed || connection.endedBy) throw new Error("the connection has ended");
     if (willTopic !== undefined && !connection.publish.include(willTopic)) {
       throw new Refusal({ code: "denied", reason: "will", message: "the client may not publish to its will's topic" });
@@ -136,6 +137,11 @@ class Admissions {
     this.connections.set(client, connection);
     connection.onRights = () => this.#endForbiddenSubscriptions(/** @type {Subscriber} */ (client), connection);
     // If its closing ended later, Aedes would take the new client for it, and unregister that.
+    await this.#closeDisplaced(client);
+  }
+
+  /** @param {Client} client */
+  async #closeDisplaced(client) {
     const displaced = this.#broker.clients[client.id];
     if (displaced) await this.#close(displaced);
   }
@@ -147,11 +153,20 @@ class Admissions {
     return closing;
   }
 
-  /** A clean start on another broker has ended it. @param {Client} client */
-  async #discardSession(client) {
-    await this.#broker.persistence.cleanSubscriptions(client);
-    await this.#broker.persistence.cleanIncoming?.(client);
-    await new Promise((resolve) => client.emptyOutgoingQueue(() => resolve(undefined)));
+  /**
+   * Discards the stored session if a clean start on another broker has ended it. Twinlog says so until it hears that this
+   * is done, and the client is let in only after that, so a crash neither keeps the old session nor ends the new one.
+   * @param {Client} client
+   * @param {Connection} connection
+   */
+  async #discardIfStale(client, connection) {
+    const store = this.#broker.persistence;
+    const brokers = connection.staleOn.filter(await joinStore(store, connection.broker));
+    if (brokers.length === 0) return;
+    await this.#closeDisplaced(client);
+    if (client.conn.destroyed || connection.endedBy) return;
+    await discardSession(store, client);
+    await this.#agent.confirmDiscarded(connection, brokers);
   }
 
   /**

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,6 +93,7 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
                 withDevice(id, device -> device.answerWith(broker.admit(request, device), id));
             case Messages.Resume(String ticket) -> withDevice(id, device -> device.resume(ticket, id));
             case Messages.Release(String connection) -> release(id, connection);
+            case Messages.Discarded(String connection, var others) -> confirmDiscarded(id, connection, others);
         }
     }
 
@@ -113,6 +115,20 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
             when(
                     device.release(true),
                     _ -> answer(id, json -> json.writeBooleanField("released", true)),
+                    error -> refuse(id, error));
+        }
+    }
+
+    private void confirmDiscarded(JsonNode id, String connection, List<String> others) {
+        Device device = devices.get(connection);
+        Connection admitted = device == null ? null : device.answered.resultNow();
+        if (admitted == null) {
+            answer(id, Messages.error("unavailable", null, "this socket does not hold the connection"));
+        } else {
+            when(
+                    admitted.confirmDiscarded(Stream.concat(Stream.of(broker.name()), others.stream())
+                            .toList()),
+                    _ -> answer(id, json -> json.writeBooleanField("recorded", true)),
                     error -> refuse(id, error));
         }
     }
@@ -240,7 +256,9 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
 
         private void accept(Connection connection, JsonNode id) {
             devices.put(connectionId, this);
-            answer(id, Messages.admitted(connectionId, connection, tickets.issue(connection.resumption())));
+            answer(
+                    id,
+                    Messages.admitted(broker.name(), connectionId, connection, tickets.issue(connection.resumption())));
             answered.complete(connection);
             if (!channel.isActive()) {
                 var _ = release(false);
@@ -277,23 +295,6 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
         @Override
         public void onChanged() {
             tell(connection -> out.write(Messages.changed(connection, tickets.issue(connection.resumption()))));
-        }
-
-        /** What the socket has taken outlasts the agent. */
-        @Override
-        public CompletableFuture<?> onStaleSession(String clientId) {
-            CompletableFuture<Boolean> told = new CompletableFuture<>();
-            onThread(() -> {
-                out.write(Messages.staleSession(clientId));
-                out.flush().addListener(sent -> {
-                    if (sent.isSuccess()) {
-                        told.complete(true);
-                    } else {
-                        told.completeExceptionally(sent.cause());
-                    }
-                });
-            });
-            return told;
         }
 
         private void tell(Consumer<Connection> event) {

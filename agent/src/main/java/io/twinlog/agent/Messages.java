@@ -42,6 +42,8 @@ final class Messages {
 
     record Release(String connection) implements Call {}
 
+    record Discarded(String connection, List<String> otherBrokers) implements Call {}
+
     record Resume(String ticket) implements Call {}
 
     private Messages() {}
@@ -66,7 +68,13 @@ final class Messages {
                 new Resume(line.allowOnly(List.of("id", "op", "ticket"))
                         .field("ticket")
                         .text());
-            default -> throw op.bad("expected admit, release or resume, found " + Failure.quote(op.text()));
+            case "discarded" ->
+                new Discarded(
+                        line.allowOnly(List.of("id", "op", "connection", "brokers"))
+                                .field("connection")
+                                .text(),
+                        line.optional("brokers", names -> names.list(Input::text), List.of()));
+            default -> throw op.bad("expected admit, release, resume or discarded, found " + Failure.quote(op.text()));
         };
     }
 
@@ -113,7 +121,7 @@ final class Messages {
         };
     }
 
-    static Json.Output admitted(String id, Connection connection, String ticket) {
+    static Json.Output admitted(String broker, String id, Connection connection, String ticket) {
         return out -> {
             out.writeStringField("connection", id);
             out.writeStringField("ticket", ticket);
@@ -126,6 +134,8 @@ final class Messages {
                 out.writeEndObject();
             }
             out.writeBooleanField("staleSession", connection.hasStaleSession());
+            writeList("staleOn", connection.staleOn(), out);
+            out.writeStringField("broker", broker);
             write(connection.rights(), out);
         };
     }
@@ -148,13 +158,6 @@ final class Messages {
             out.writeStringField("connection", connection.id());
             out.writeStringField("ticket", ticket);
             write(connection.rights(), out);
-        };
-    }
-
-    static Json.Output staleSession(String clientId) {
-        return out -> {
-            out.writeStringField("event", "staleSession");
-            out.writeStringField("client", clientId);
         };
     }
 

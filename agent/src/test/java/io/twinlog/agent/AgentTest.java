@@ -153,6 +153,34 @@ class AgentTest {
     }
 
     @Test
+    void aSessionIsStaleUntilTheConnectionThatWasToldSoSaysThatItIsDiscarded() throws IOException {
+        String lasting = admit("stored", "ada").replace("}", ",'keepSession':true}");
+        release(ask(lasting));
+        stop();
+        startAs("west");
+        release(ask(admit("stored", "ada").replace("}", ",'cleanStart':true}")));
+        stop();
+        startAs("east");
+        JsonNode first = ask(lasting);
+        stop();
+        startAs("east");
+        assertThat(discarded(first).at("/error/code").asText()).isEqualTo("unavailable");
+        resume(first);
+        assertThat(discarded(first).at("/error/code").asText()).isEqualTo("unavailable");
+        release(first);
+        JsonNode second = ask(lasting);
+        assertThat(second.toString()).contains("\"staleSession\":true,\"staleOn\":[\"east\"]");
+        assertThat(discarded(second).has("error")).isFalse();
+        release(second);
+        assertThat(ask(lasting).get("staleSession").asBoolean()).isFalse();
+    }
+
+    @Test
+    void anEmptyClientIdIsRefused() throws IOException {
+        assertThat(ask(admit("", "ada")).at("/error/reason").asText()).isEqualTo("bad_id");
+    }
+
+    @Test
     void aPasswordMayBeAnyBytes() throws IOException {
         setPassword("binary", new byte[] {-1, 0});
         assertThat(ask("{'id':'a','op':'admit','client':'b','user':'binary','passwordBase64':'/wA='}")
@@ -243,6 +271,10 @@ class AgentTest {
 
     private JsonNode resume(JsonNode admitted) throws IOException {
         return ask("{'id':1,'op':'resume','ticket':" + admitted.get("ticket") + "}");
+    }
+
+    private JsonNode discarded(JsonNode admitted) throws IOException {
+        return ask("{'id':1,'op':'discarded','connection':" + admitted.get("connection") + "}");
     }
 
     private boolean release(JsonNode admitted) throws IOException {

@@ -14,8 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -89,7 +87,6 @@ public final class Broker implements AutoCloseable {
     private final Policies policies;
     private final Logins logins;
     private final Consumer<String> refusals = warningsNowAndThen();
-    private final Set<String> untoldStaleSessions = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean isMakingTables = new AtomicBoolean();
     /** Replaced when the nodes have become another cluster, as after a restore. */
     private volatile Twinlog db;
@@ -155,7 +152,7 @@ public final class Broker implements AutoCloseable {
 
     /**
      * Checks a client's user and limits, and gives it its ID. It fails with {@link Denied} if the rules refuse it, and nothing is
-     * then left to release. Cancel it if the client leaves. Unless it succeeds, the listener hears only of a stale session.
+     * then left to release. Cancel it if the client leaves. Unless it succeeds, the listener hears nothing.
      */
     public CompletableFuture<Connection> admit(Request request, ConnectionListener listener) {
         CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
@@ -166,8 +163,7 @@ public final class Broker implements AutoCloseable {
                 connection
                         .checked()
                         .thenCompose(accepted -> connection.takeId())
-                        .thenCompose(taken -> tellOfStaleSession(connection, listener))
-                        .thenCompose(told -> recordSession(connection, handedOver)),
+                        .thenCompose(taken -> connection.recordSession(List.of())),
                 handedOver);
     }
 
@@ -191,23 +187,6 @@ public final class Broker implements AutoCloseable {
     /** Begins an admission whose steps the caller takes. It must {@linkplain Connection#release release} it, whatever comes of them. */
     public Connection connect(Request request, ConnectionListener listener) {
         return begin(new Connection(this, request, settings.logins, System.currentTimeMillis(), listener, NOW));
-    }
-
-    private static CompletionStage<?> tellOfStaleSession(Connection connection, ConnectionListener listener) {
-        return connection.hasStaleSession() ? listener.onStaleSession(connection.clientId()) : NOW;
-    }
-
-    /** The record forgets that a session was stale, so that is kept here until some admission of the ID has told the broker. */
-    private CompletableFuture<?> recordSession(Connection connection, CompletableFuture<?> handedOver) {
-        if (connection.hasStaleSession()) {
-            untoldStaleSessions.add(connection.clientId());
-            var unused = handedOver.thenRun(() -> untoldStaleSessions.remove(connection.clientId()));
-        }
-        return connection.recordSession();
-    }
-
-    boolean hasUntoldStaleSession(String clientId) {
-        return untoldStaleSessions.contains(clientId);
     }
 
     private Connection begin(Connection connection) {

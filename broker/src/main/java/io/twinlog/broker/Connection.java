@@ -15,6 +15,7 @@ import io.twinlog.registry.Loss;
 import io.twinlog.registry.Owner;
 import io.twinlog.registry.Registration;
 import io.twinlog.registry.Standing;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,6 @@ public final class Connection {
     private final AtomicBoolean closed = new AtomicBoolean();
     private volatile CompletableFuture<Arrival> arrival;
     private volatile @Nullable Owner displaced;
-    private volatile boolean hasStaleSession;
     private volatile Sessions.Holders sessions = Sessions.Holders.NONE;
 
     /** Belongs to {@link Kicks}. */
@@ -130,6 +130,8 @@ public final class Connection {
                 throw badUser();
             } else if (verdict == Login.Verdict.BAD_ID) {
                 throw new Denied(Reason.BAD_ID, "the user may not have this client ID");
+            } else if (clientId().isEmpty()) {
+                throw new Denied(Reason.BAD_ID, "the client ID is empty, and the broker must make one up");
             }
         });
     }
@@ -153,8 +155,6 @@ public final class Connection {
                         .thenCompose(this::askForId)
                         .thenAccept(admitted -> {
                             sessions = Sessions.holdersIn(admitted.result());
-                            hasStaleSession =
-                                    sessions.isStale(broker.name()) || broker.hasUntoldStaleSession(clientId());
                             displaced = admitted.displaced().orElse(null);
                             keep(admitted.registration());
                         }))
@@ -234,14 +234,37 @@ public final class Connection {
         attachment.join().kicks().check(this);
     }
 
-    /** Whether a clean start has ended the session that this broker has stored for the ID. If so, discard it before {@link #recordSession}. */
+    /**
+     * Whether a clean start has ended the session that this broker has stored for the ID. If so, discard it, and let the client in
+     * only after {@link #confirmDiscarded}. Until then every admission of the ID here says the same.
+     */
     public boolean hasStaleSession() {
-        return hasStaleSession;
+        return staleOn().contains(broker.name());
     }
 
-    /** Records on disk what its request does to the ID's stored sessions. Most requests change nothing, and cost nothing. */
+    /** All the brokers whose sessions a clean start has ended, be it this one. It matters to brokers that share their sessions. */
+    public List<String> staleOn() {
+        return (request.cleanStart() ? sessions.after(request, broker.name(), List.of()) : sessions).staleBrokers();
+    }
+
+    /** Records on disk that the stale sessions of these brokers are gone for good. Refuse the client if it fails. */
+    public CompletableFuture<?> confirmDiscarded(Collection<String> brokers) {
+        return login.kind == Login.Kind.SAME_HASH
+                ? CompletableFuture.failedFuture(
+                        TwinlogException.of(ErrorCode.UNAVAILABLE, "a resumed connection cannot begin a session"))
+                : recordSession(brokers);
+    }
+
+    /**
+     * Records on disk what its request does to the ID's stored sessions, and that this broker has discarded its stale one. Most
+     * requests change nothing, and cost nothing.
+     */
     public CompletableFuture<?> recordSession() {
-        Sessions.Holders next = sessions.after(request, broker.name());
+        return recordSession(List.of(broker.name()));
+    }
+
+    CompletableFuture<?> recordSession(Collection<String> discarded) {
+        Sessions.Holders next = sessions.after(request, broker.name(), discarded);
         return next.equals(sessions)
                 ? CompletableFuture.completedFuture(true)
                 : attachment.thenCompose(open -> open.sessions().write(registration(), next));

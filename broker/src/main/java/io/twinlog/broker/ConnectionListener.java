@@ -22,14 +22,6 @@ public interface ConnectionListener {
     /** Its {@link Connection#rights} or its {@link Connection#resumption} may be new. End the subscriptions that are now forbidden. */
     default void onChanged() {}
 
-    /**
-     * {@link Broker#admit} has found the ID's stored session {@linkplain Connection#hasStaleSession stale}. Twinlog's record says so
-     * until the result completes, so a crash cannot lose the news.
-     */
-    default CompletionStage<?> onStaleSession(String clientId) {
-        return CompletableFuture.completedFuture(true);
-    }
-
     /** See {@link io.twinlog.registry.Listener#isStillOpen}. */
     default CompletionStage<Boolean> isStillOpen() {
         return CompletableFuture.completedFuture(true);

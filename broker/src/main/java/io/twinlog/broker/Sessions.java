@@ -14,9 +14,12 @@ import io.twinlog.registry.Claim;
 import io.twinlog.registry.Operation;
 import io.twinlog.registry.Registration;
 import io.twinlog.registry.Registry;
+import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -30,8 +33,12 @@ final class Sessions {
     record Holders(Set<String> current, Set<String> stale) {
         static final Holders NONE = new Holders(Set.of(), Set.of());
 
-        boolean isStale(String broker) {
-            return stale.contains(item(broker));
+        List<String> staleBrokers() {
+            return stale.isEmpty()
+                    ? List.of()
+                    : stale.stream()
+                            .map(item -> URLDecoder.decode(item, StandardCharsets.UTF_8))
+                            .toList();
         }
 
         /** A name may have commas and spaces. */
@@ -39,20 +46,20 @@ final class Sessions {
             return URLEncoder.encode(broker, StandardCharsets.UTF_8);
         }
 
-        /** Once this broker has discarded its stale session, and has let the client in. */
-        Holders after(Request request, String broker) {
+        /** Once this broker has taken the request, and the stale sessions of some brokers were discarded. */
+        Holders after(Request request, String broker, Collection<String> discarded) {
             if (equals(NONE) && !request.keepsSession()) {
                 return this;
             }
             Set<String> counting = new HashSet<>(current);
             Set<String> ended = new HashSet<>(stale);
             if (request.cleanStart()) {
-                ended.addAll(counting);
+                counting.stream().filter(other -> !other.equals(item(broker))).forEach(ended::add);
                 // The client may yet leave before this broker has discarded its own session.
                 counting.retainAll(Set.of(item(broker)));
             }
-            ended.remove(item(broker));
-            if (request.keepsSession()) {
+            discarded.forEach(name -> ended.remove(item(name)));
+            if (request.keepsSession() && !ended.contains(item(broker))) {
                 counting.add(item(broker));
             }
             return new Holders(counting, ended);

@@ -374,6 +374,9 @@ class BrokerTest {
         Connection connection = broker.admit(
                         new Request("pump", "ada", KEY, null, true, cleanStart, keepsSession), why -> {})
                 .join();
+        if (connection.hasStaleSession()) {
+            connection.confirmDiscarded(List.of(broker.name())).join();
+        }
         connection.release().join();
         return connection.hasStaleSession();
     }

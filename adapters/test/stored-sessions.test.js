@@ -1,0 +1,144 @@
+import assert from "node:assert/strict";
+import { createServer } from "node:net";
+import { after, before, describe, test } from "node:test";
+import { Aedes } from "aedes";
+import { useTwinlog } from "../aedes/src/index.js";
+import { freePort, Site, until } from "./harness.js";
+
+/** A store of sessions that outlasts its brokers. */
+class Store {
+  /** The memory store of the first broker. @type {any} */
+  #data;
+  /** These run in place of its methods. @type {Record<string | symbol, () => Promise<void>>} */
+  faults = {};
+
+  async newBroker() {
+    if (!this.#data) {
+      const first = await Aedes.createBroker();
+      this.#data = /** @type {any} */ (first).persistence;
+      first.close();
+    }
+    // As in aedes-persistence-redis, a process can clear only the messages that it has numbered.
+    const numbered = new Set();
+    /** @type {Record<string | symbol, (client: { id: string }, packet: { messageId: number }) => Promise<unknown>>} */
+    const own = {
+      outgoingUpdate: (client, packet) => {
+        numbered.add(`${client.id} ${packet.messageId}`);
+        return this.#data.outgoingUpdate(client, packet);
+      },
+      outgoingClearMessageId: async (client, packet) =>
+        numbered.delete(`${client.id} ${packet.messageId}`)
+          ? this.#data.outgoingClearMessageId(client, packet)
+          : undefined,
+    };
+    const persistence = new Proxy(this.#data, {
+      get: (data, name) => this.faults[name] ?? own[name] ?? data[name]?.bind(data),
+    });
+    return Aedes.createBroker({ persistence });
+  }
+}
+
+describe("A clean start elsewhere ends a session that is stored outside Aedes", { timeout: 600_000 }, () => {
+  const site = new Site();
+  /** @type {(() => unknown)[]} */
+  const stops = [];
+  let other = 0;
+
+  /**
+   * @param {string} name
+   * @param {Store} store
+   */
+  async function startBroker(name, store) {
+    const broker = await store.newBroker();
+    useTwinlog(broker, { socket: site.socketOf(name), timeoutMs: 120_000 });
+    const port = await freePort();
+    const server = createServer((socket) => broker.handle(socket)).listen(port, "127.0.0.1");
+    const stop = () => [broker, server].forEach((each) => each.close());
+    stops.push(stop);
+    return { port, stop };
+  }
+
+  /**
+   * Whether the device finds a session. It leaves one.
+   * @param {{ port: number }} broker
+   * @param {string} clientId
+   */
+  async function resumes({ port }, clientId) {
+    const device = await site.connectPatiently(port, clientId, { clean: false });
+    await device.subscribeAsync(clientId, { qos: 1 });
+    await device.endAsync();
+    await until(async () => (await site.brokersOf(clientId)).length === 0);
+    return device.hadSession;
+  }
+
+  /** @param {string} clientId */
+  const startCleanElsewhere = async (clientId) => (await site.connectPatiently(other, clientId)).endAsync();
+
+  before(async () => {
+    await site.up(1);
+    await Promise.all(["home", "twin", "other"].map((name) => site.startAgent(name)));
+    await site.twinlog("users add ada", "key");
+    other = (await startBroker("other", new Store())).port;
+  });
+
+  after(() => {
+    stops.forEach((stop) => stop());
+    return site.close();
+  });
+
+  test("if Aedes dies before it has discarded it", async () => {
+    const store = new Store();
+    const first = await startBroker("home", store);
+    await resumes(first, "dies");
+    await startCleanElsewhere("dies");
+    await new Promise((hasDied) => {
+      store.faults.cleanSubscriptions = () => new Promise(() => hasDied(first.stop()));
+      site.connectPatiently(first.port, "dies", { clean: false }).catch(() => {});
+    });
+    store.faults = {};
+    const second = await startBroker("home", store);
+    assert.deepEqual([await resumes(second, "dies"), await resumes(second, "dies")], [false, true]);
+  });
+
+  test("if the store fails to discard it at first", async () => {
+    const store = new Store();
+    const home = await startBroker("home", store);
+    await resumes(home, "fails");
+    await startCleanElsewhere("fails");
+    store.faults.cleanSubscriptions = () => Promise.reject(new Error("the store is down"));
+    await assert.rejects(site.connect(home.port, "fails", { clean: false }), { code: 3 });
+    store.faults = {};
+    assert.deepEqual([await resumes(home, "fails"), await resumes(home, "fails")], [false, true]);
+  });
+
+  test("once for all the brokers that share the store", async () => {
+    const store = new Store();
+    const [home, twin] = [await startBroker("home", store), await startBroker("twin", store)];
+    await resumes(home, "shared");
+    await startCleanElsewhere("shared");
+    assert.deepEqual([await resumes(twin, "shared"), await resumes(home, "shared")], [false, true]);
+    await assert.rejects(site.connect(home.port, "$twinlog"), { code: 2 });
+  });
+
+  test("in each store, if the brokers share none", async () => {
+    const [home, twin] = [await startBroker("home", new Store()), await startBroker("twin", new Store())];
+    await resumes(home, "apart");
+    await resumes(twin, "apart");
+    await startCleanElsewhere("apart");
+    assert.deepEqual([await resumes(twin, "apart"), await resumes(twin, "apart")], [false, true]);
+    assert.equal(await resumes(home, "apart"), false);
+  });
+
+  test("with its queued messages", async () => {
+    const home = await startBroker("home", new Store());
+    await resumes(home, "queued");
+    const sender = await site.connectPatiently(home.port, "sender");
+    await sender.publishAsync("queued", "old", { qos: 2 });
+    await startCleanElsewhere("queued");
+    const device = await site.connectPatiently(home.port, "queued", { clean: false });
+    await device.subscribeAsync("queued", { qos: 1 });
+    await sender.publishAsync("queued", "new", { qos: 1 });
+    await until(() => device.received.includes("queued new"));
+    assert.deepEqual(device.received, ["queued new"]);
+  });
+});
