@@ -4,7 +4,8 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 
 | bug | state |
 | --- | --- |
-| [Aedes resumed a session that a clean start had ended](aedes-resumes-an-ended-session.md) | Partly fixed |
+| [Aedes resumed a session that a clean start had ended](aedes-resumes-an-ended-session.md) | Fixed |
+| [The agent admitted an empty client ID](agent-admits-an-empty-client-id.md) | Fixed |
 | [Other files passed for Artemis's users](other-files-pass-for-artemis-users.md) | Fixed |
 | [On small machines, faults that come close together make calls late](f1-faults-close-together-make-calls-late.md) | Open |
 | [One run of churn paused all commits for a second](f3-one-pause-of-a-second.md) | Open |
