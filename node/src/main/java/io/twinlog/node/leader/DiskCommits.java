@@ -50,7 +50,7 @@ final class DiskCommits implements DiskCommitQueue {
     private static final class Pending {
         final CallId call;
         final LockOwner locks;
-        final long growthBytes;
+        final MemoryQuota.Reserved reserved;
         final AdmissionQueue.Pass pass;
         final long submittedNanos;
         final int chainLength;
@@ -60,7 +60,7 @@ final class DiskCommits implements DiskCommitQueue {
             this.chainLength = chainLength;
             this.call = commit.call();
             this.locks = commit.locks();
-            this.growthBytes = commit.growthBytes();
+            this.reserved = commit.reserved();
             this.pass = commit.pass();
             this.submittedNanos = nowNanos;
             this.caller = commit.caller();
@@ -286,7 +286,7 @@ final class DiskCommits implements DiskCommitQueue {
             if (pending != null) {
                 bytes += commit.writes().length;
                 locks.release(pending.locks);
-                room.reserve(-pending.growthBytes);
+                room.release(pending.reserved);
                 pending.pass.leave();
                 byte[] result = commit.result();
                 outcomeRoom.onPublished(pending.call.clientId(), result.length);

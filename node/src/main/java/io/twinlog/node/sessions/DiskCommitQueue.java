@@ -2,6 +2,7 @@ package io.twinlog.node.sessions;
 
 import io.twinlog.protocol.Reply;
 import io.twinlog.transactions.admission.AdmissionQueue;
+import io.twinlog.transactions.execute.MemoryQuota;
 import io.twinlog.transactions.locks.LockOwner;
 import io.twinlog.transactions.state.CallId;
 import io.twinlog.transactions.state.SchemaChange;
@@ -13,7 +14,7 @@ public interface DiskCommitQueue {
     /**
      * A transaction that has run and holds all its locks. Nothing wounds it, times it out or refuses it any more.
      *
-     * @param growthBytes what has been reserved for it in the memory tables
+     * @param reserved its room in the memory tables
      * @param pass its room in the disk log
      */
     record Commit(
@@ -22,7 +23,7 @@ public interface DiskCommitQueue {
             @Nullable SchemaChange schemaChange,
             byte[] writes,
             LockOwner locks,
-            long growthBytes,
+            MemoryQuota.Reserved reserved,
             AdmissionQueue.Pass pass,
             Consumer<Reply> caller) {}
 

@@ -5,6 +5,7 @@ import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Failure;
 import io.twinlog.transactions.execute.DirectWorkspace;
 import io.twinlog.transactions.execute.LockingWorkspace;
+import io.twinlog.transactions.execute.MemoryQuota;
 import io.twinlog.transactions.execute.Workspace;
 import io.twinlog.transactions.locks.LockOwner;
 import io.twinlog.transactions.state.CallId;
@@ -121,12 +122,12 @@ final class LockingRuns {
 
     private boolean commitOnDisk(Call call, LockingWorkspace run, ByteSink result, Answers answers) {
         LockingTransaction transaction = Objects.requireNonNull(call.transaction);
+        MemoryQuota.Reserved reserved = manager.room().reserve(run);
         if (!manager.locks().startCommitting(transaction.owner)) {
+            manager.room().release(reserved);
             run.discard();
             return false;
         }
-        long growth = Math.max(0, run.growthBytes());
-        manager.room().reserve(growth);
         manager.diskLog().takeRoom(clientIdOf(call), result.size());
         answers.addDiskCommit(
                 manager.diskLog(),
@@ -136,7 +137,7 @@ final class LockingRuns {
                         run.schemaChange(),
                         run.takeWrites(),
                         transaction.handOver(),
-                        growth,
+                        reserved,
                         Objects.requireNonNull(call.diskPass),
                         call.session.link()::send));
         call.transaction = null;
@@ -154,6 +155,7 @@ final class LockingRuns {
                 (workspace, _) -> {
                     if (call.commits()) {
                         run.copyWritesTo(workspace);
+                        manager.room().checkCap(run);
                     }
                 },
                 noResult);

@@ -67,6 +67,11 @@ public final class MemoryTable {
         return retired ? 0 : set.total(owner, TableCounters.ROWS);
     }
 
+    /** What the blocks of such a row add to {@link #usedBytes}. */
+    public static long blockBytes(int keyLength, int valueLength) {
+        return RowLayout.blockBytes(keyLength, valueLength);
+    }
+
     /** Any thread may ask. It is exact while nobody writes. */
     public long usedBytes() {
         return retired ? 0 : set.total(owner, TableCounters.BYTES);

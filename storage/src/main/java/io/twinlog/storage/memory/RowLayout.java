@@ -54,6 +54,14 @@ final class RowLayout {
                 Block.HEADER_BYTES + keyLength + (isInline(keyLength, valueLength) ? valueLength : Long.BYTES));
     }
 
+    static long blockBytes(int keyLength, int valueLength) {
+        long bytes = SizeClass.bytes(SizeClass.of(ownBytes(keyLength, valueLength)));
+        for (int left = isInline(keyLength, valueLength) ? 0 : valueLength; left > 0; left -= PIECE_CAPACITY) {
+            bytes += SizeClass.bytes(SizeClass.of(PIECE_DATA + Math.min(PIECE_CAPACITY, left)));
+        }
+        return bytes;
+    }
+
     static void free(Allocator allocator, long row) {
         for (long piece = firstPiece(row); piece != 0; ) {
             long next = Memory.getLong(piece + PIECE_NEXT);

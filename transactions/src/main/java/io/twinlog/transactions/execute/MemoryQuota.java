@@ -6,6 +6,7 @@ import io.twinlog.storage.memory.SharedStore;
 import io.twinlog.transactions.admission.MemoryPool;
 import io.twinlog.transactions.state.ClientRecord;
 import io.twinlog.transactions.state.MemoryState;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +39,14 @@ public final class MemoryQuota {
     private final long outcomeBytes;
     private final AtomicLong reservedBytes = new AtomicLong();
     private final RecordReserve recordReserve = new RecordReserve();
+    private final TableCaps caps;
+
+    /** The room that is promised to a commit on its way through the disk log. */
+    public record Reserved(long bytes, Map<Integer, Long> byTable) {}
 
     public MemoryQuota(MemoryState memory, long tableBytes, long outcomeBytes) {
         this.memory = memory;
+        this.caps = new TableCaps(memory);
         this.tableBytes = tableBytes;
         this.outcomeBytes = outcomeBytes;
     }
@@ -52,9 +58,23 @@ public final class MemoryQuota {
         }
     }
 
-    /** Promises room in the memory tables to a commit on its way, or with a negative number takes it back. */
-    public void reserve(long bytes) {
-        reservedBytes.addAndGet(bytes);
+    /** Throws a {@link Failure} if the run would pass its credential's cap. */
+    public Reserved reserve(LockingWorkspace run) {
+        Reserved reserved = new Reserved(Math.max(0, run.growthBytes()), caps.reserve(run));
+        reservedBytes.addAndGet(reserved.bytes);
+        return reserved;
+    }
+
+    public void release(Reserved reserved) {
+        reservedBytes.addAndGet(-reserved.bytes);
+        caps.release(reserved.byTable);
+    }
+
+    /** Throws a {@link Failure} if the run, whose writes are now in the tables, has passed its credential's cap. */
+    public void checkCap(WritingWorkspace run) {
+        if (run.tableCapBytes > 0) {
+            caps.check(run, true);
+        }
     }
 
     /** Whether unconfirmed results take over half of their room. */
@@ -68,6 +88,9 @@ public final class MemoryQuota {
      * @param client null for the store's own work
      */
     public void checkCommit(WritingWorkspace workspace, @Nullable ClientRecord client, int resultBytes) {
+        if (!workspace.keepsWritesPrivate()) {
+            checkCap(workspace);
+        }
         if (lacksRoomInTables(workspace)) {
             throw ErrorCode.MEMORY_FULL.failure(
                     "the memory tables are at their limit of " + tableBytes + " bytes; deletes still work");

@@ -1,10 +1,9 @@
 package io.twinlog.transactions.execute;
 
-import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Schema;
-import io.twinlog.protocol.Table;
+import io.twinlog.storage.memory.MemoryTable;
 import io.twinlog.storage.memory.TableAccess;
 import io.twinlog.transactions.admission.HeapMeter;
 import io.twinlog.transactions.diskrows.DiskRows;
@@ -31,9 +30,9 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     long writeBytes;
     long growthBytes;
     private boolean putsUsersRows;
-    private long tableCapBytes;
+    long tableCapBytes;
 
-    /** By the id of each memory table and index. It is kept only under a cap. */
+    /** By the id of each memory table and index. Direct writes keep it only under a cap. */
     final Map<Integer, Long> growthByTable = new HashMap<>();
 
     final KeyRecords keyRecords;
@@ -89,20 +88,20 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
 
     final void countWrite(TableRef table, int keyLength, int valueLength, int oldLength) {
         putsUsersRows = putsUsersRows();
-        long cappedGrowth = 0;
+
         if (!table.onDisk()) {
             long growth = footprint(keyLength, valueLength) - footprint(keyLength, oldLength);
             boolean isRecord = keyRecords.count(table, growth);
             putsUsersRows |= !isRecord && valueLength != Writes.NONE && table.id() >= Schema.FIRST_TABLE_ID;
             growthBytes += growth;
-            cappedGrowth = tableCapBytes == 0 || isRecord ? 0 : growth;
+            if (!isRecord && (tableCapBytes > 0 || keepsWritesPrivate())) {
+                growthByTable.merge(
+                        table.id(), storedBytes(keyLength, valueLength) - storedBytes(keyLength, oldLength), Long::sum);
+            }
         }
         writeBytes += (long) keyLength + valueLength + oldLength;
         Failure.checkLimit(++writeCount, Limits.WRITES, "rows and index entries written by a transaction");
         checkSize(writeBytes, Limits.WRITE_BYTES, "bytes of old and new rows written by a transaction");
-        if (cappedGrowth != 0) {
-            checkCap(table.id(), cappedGrowth);
-        }
     }
 
     /** The size past which later runs may make no memory table grow, or zero. */
@@ -110,14 +109,11 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
         tableCapBytes = bytes;
     }
 
-    private void checkCap(int tableId, long growth) {
-        long grown = growthByTable.merge(tableId, growth, Long::sum);
-        Table table = growth > 0 && grown > 0 ? schema().withId(tableId) : null;
-        long unapplied = keepsWritesPrivate() ? grown : 0;
-        if (table != null && tables.table(tableId).usedBytes() + unapplied > tableCapBytes) {
-            throw ErrorCode.MEMORY_FULL.failure("table " + table.name() + " is at this credential's cap of "
-                    + tableCapBytes + " bytes; deletes still work");
-        }
+    /** A row's blocks, and its part of the tree that leads to them. An index entry that is too long is never stored. */
+    private static long storedBytes(int keyLength, int valueLength) {
+        return valueLength == Writes.NONE
+                ? 0
+                : MemoryTable.blockBytes(Math.min(keyLength, Limits.KEY_BYTES), valueLength) + ROW_OVERHEAD;
     }
 
     private static long footprint(int keyLength, int valueLength) {

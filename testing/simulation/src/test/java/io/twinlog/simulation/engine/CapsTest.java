@@ -110,6 +110,61 @@ class CapsTest extends EngineScenario {
         assertThat(reply).isInstanceOf(Reply.Done.class);
     }
 
+    /** The rows' blocks are a twentieth larger than their bytes, and 102 of them fit. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitsOnTheirWayToTheDiskCountAgainstTheCap(boolean besideMemoryWrites) {
+        Caps caps = new Caps(0, 1 << 20);
+        List<RawSession> capped = many(4, number -> session(100 + number, "capped", caps));
+        hangFlushes(2 * SECOND);
+        for (int number = 0; number < 400; number++) {
+            RawSession session = capped.get(number % capped.size());
+            Steps steps = new Steps();
+            steps.put(MEMORY, id(numbered(number)).and("data", new byte[9_750]));
+            if (number < 80 || !besideMemoryWrites) {
+                steps.put(DISK, id(numbered(number)));
+            }
+            session.send(List.of(session.call(LONG_MS, steps)));
+            cluster.runFor(MILLISECOND);
+        }
+        cluster.runFor(5 * SECOND);
+        assertThat(ids(Scan.of(MEMORY))).hasSizeBetween(95, 102);
+
+        run(steps ->
+                many(400, number -> steps.delete(MEMORY, id(numbered(number))).quiet()));
+        assertThat(ask(capped.getFirst(), steps -> steps.put(MEMORY, id("a").and("data", new byte[1_000_000]))))
+                .isInstanceOf(Reply.Done.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void openTransactionsDoNotPassTheCapTogether(boolean alsoWritesDisk) {
+        RawSession capped = session(100, "capped", new Caps(0, 1 << 20));
+        for (int number = 1; number <= 30; number++) {
+            Columns row = id(numbered(number)).and("data", new byte[100_000]);
+            assertThat(askPart(capped, number, Command.Ending.CONTINUE, steps -> steps.put(MEMORY, row)))
+                    .isInstanceOf(Reply.Done.class);
+        }
+        var commits = many(
+                30,
+                number -> askPart(
+                        capped,
+                        number + 1,
+                        Command.Ending.COMMIT,
+                        steps -> steps.put(alsoWritesDisk ? DISK : MEMORY, id("last"))));
+
+        assertThat(ids(Scan.of(MEMORY))).filteredOn(key -> !key.equals("last")).hasSize(10);
+        assertThat((Reply.Failed) commits.getLast()).returns(ErrorCode.MEMORY_FULL, Reply.Failed::code);
+        assertThat(status(manager()).locks()).isZero();
+    }
+
+    private static Reply askPart(RawSession session, int transaction, Command.Ending ending, Consumer<Steps> writer) {
+        var program = new Command.ProgramRef(0, steps(writer).toProgram());
+        return session.ask(session.call(
+                LONG_MS,
+                new Command.Part(transaction, 1, ending == Command.Ending.CONTINUE, ending, program, new byte[0])));
+    }
+
     @Test
     void callsThatAreSentAgainRunAtTheRateAndInTheirOrder() {
         Reply.Attached first =
