@@ -44,11 +44,6 @@
       <version>1.2.5</version>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>io.twinlog</groupId>
-      <artifactId>twinlog-bugs</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>

@@ -125,6 +125,12 @@ final class ArtemisSide {
         return prepared;
     }
 
+    boolean wouldResume(MqttConnectMessage connect) {
+        return !connect.variableHeader().isCleanSession()
+                && StoredSession.of(server, connect.payload().clientIdentifier())
+                        .isPresent();
+    }
+
     /** @param idIsAssigned whether to tell the client its ID */
     void connect(MqttConnectMessage connect, boolean idIsAssigned) {
         connection.setClientIdAssignedByBroker(idIsAssigned);

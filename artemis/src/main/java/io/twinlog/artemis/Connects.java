@@ -2,8 +2,12 @@ package io.twinlog.artemis;
 
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectPayload;
+import io.netty.handler.codec.mqtt.MqttConnectVariableHeader;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders.ConnectBuilder;
+import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
+import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.twinlog.broker.Request;
 import java.util.Optional;
@@ -24,11 +28,14 @@ final class Connects {
 
     /** Whether its session goes on after this connection. */
     static boolean sessionGoesOn(MqttConnectMessage connect) {
-        var expiry =
-                connect.variableHeader().properties().getProperty(MqttPropertyType.SESSION_EXPIRY_INTERVAL.value());
         return isMqtt5(connect)
-                ? expiry != null && !expiry.value().equals(0)
+                ? isSet(connect.variableHeader().properties(), MqttPropertyType.SESSION_EXPIRY_INTERVAL)
                 : !connect.variableHeader().isCleanSession();
+    }
+
+    private static boolean isSet(MqttProperties properties, MqttPropertyType interval) {
+        var seconds = properties.getProperty(interval.value());
+        return seconds != null && !seconds.value().equals(0);
     }
 
     static Request request(MqttConnectMessage connect, String address, boolean takesOver) {
@@ -72,16 +79,36 @@ final class Connects {
                         client.passwordInBytes()));
     }
 
+    /** The same client with a clean start, and a session that ends with it. A delayed will is left out, since that end makes it due. */
+    static MqttConnectMessage withNoSession(MqttConnectMessage connect) {
+        MqttConnectVariableHeader flags = connect.variableHeader();
+        MqttConnectPayload client = connect.payload();
+        ConnectBuilder brief = cleanStartOfItsUser(connect).clientId(client.clientIdentifier());
+        if (flags.isWillFlag() && !isSet(client.willProperties(), MqttPropertyType.WILL_DELAY_INTERVAL)) {
+            brief.willFlag(true)
+                    .willTopic(client.willTopic())
+                    .willMessage(client.willMessageInBytes())
+                    .willQoS(MqttQoS.valueOf(flags.willQos()))
+                    .willRetain(flags.isWillRetain())
+                    .willProperties(client.willProperties());
+        }
+        return brief.build();
+    }
+
     /** The same user with a new ID, no will and no session to keep. */
     static MqttConnectMessage asAStranger(MqttConnectMessage connect) {
+        return cleanStartOfItsUser(connect)
+                .clientId(UUID.randomUUID().toString())
+                .build();
+    }
+
+    private static ConnectBuilder cleanStartOfItsUser(MqttConnectMessage connect) {
         return MqttMessageBuilders.connect()
                 .protocolVersion(MqttVersion.fromProtocolNameAndLevel(
                         connect.variableHeader().name(),
                         (byte) connect.variableHeader().version()))
-                .clientId(UUID.randomUUID().toString())
                 .cleanSession(true)
                 .username(connect.payload().userName())
-                .password(connect.payload().passwordInBytes())
-                .build();
+                .password(connect.payload().passwordInBytes());
     }
 }

@@ -1,11 +1,13 @@
 package io.twinlog.artemis;
 
 import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodeAndPropertiesVariableHeader;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -19,8 +21,22 @@ final class Resends {
     /** The topic aliases that were last set by a message that Artemis did not get. */
     private final Map<Object, String> aliases = new HashMap<>();
 
+    private final boolean keepsSession;
+
+    /** @param keepsSession false if Artemis was told that the session ends, and so would take a DISCONNECT's expiry for an error */
+    Resends(boolean keepsSession) {
+        this.keepsSession = keepsSession;
+    }
+
     /** What Artemis gets in place of this packet. */
     Optional<MqttMessage> filter(MqttMessage packet) {
+        if (!keepsSession
+                && packet.variableHeader() instanceof MqttReasonCodeAndPropertiesVariableHeader reason
+                && packet.fixedHeader().messageType() == MqttMessageType.DISCONNECT) {
+            return Optional.of(MqttMessageBuilders.disconnect()
+                    .reasonCode(reason.reasonCode())
+                    .build());
+        }
         if (!(packet instanceof MqttPublishMessage message)) {
             boolean isRelease =
                     packet.decoderResult().isSuccess() && packet.fixedHeader().messageType() == MqttMessageType.PUBREL;

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * would let the client in, and only then takes the ID. No thread waits meanwhile. Its state belongs to the connection's thread.
  *
  * <p>A client that has sent its packets and left takes no ID, since its next connection may have that by now. They are still delivered,
- * apart from its {@link Resends}.
+ * apart from its {@link Resends}. It begins no stored session, since its device may have made a clean start elsewhere by then.
  */
 final class Turnstile extends ChannelDuplexHandler implements ConnectionListener {
     private static final byte SESSION_TAKEN_OVER = (byte) 0x8E;
@@ -233,8 +233,9 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
     private void deliverWithoutAdmission(boolean idIsFree) {
         onlyDelivers = true;
         String clientId = clientId();
-        Optional<CompletableFuture<?>> turn =
-                idIsFree ? ids.queue(clientId, this, Version.ZERO, ended, ended) : Optional.empty();
+        Optional<CompletableFuture<?>> turn = idIsFree && !ids.isOvertaken(clientId, this)
+                ? ids.queue(clientId, this, Version.ZERO, ended, ended)
+                : Optional.empty();
         if (turn.isEmpty()) {
             connect = Connects.asAStranger(connect());
             artemis.makeRoomBeside();
@@ -259,11 +260,13 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
 
     private void passOn() {
         state = State.CONNECTING;
-        artemis.connect(connect(), idIsAssigned);
+        boolean goesOn = Connects.sessionGoesOn(connect());
+        boolean isCutShort = onlyDelivers && goesOn && !artemis.wouldResume(connect());
+        artemis.connect(isCutShort ? Connects.withNoSession(connect()) : connect(), idIsAssigned);
         // A made-up ID leaves the real session as it is, whatever this CONNECT says of its end.
-        boolean mayRepeat = sessionLasts && (idIsMadeUp || Connects.sessionGoesOn(connect()));
+        boolean mayRepeat = sessionLasts && (idIsMadeUp || goesOn);
         connect = null;
-        resends = mayRepeat && (onlyDelivers || !isOpen()) ? new Resends() : null;
+        resends = mayRepeat && (onlyDelivers || !isOpen()) ? new Resends(goesOn && !isCutShort) : null;
         replays = true;
         var unused = held.replay(this::onPacket, artemis::isBusy).whenComplete((done, error) -> {
             replays = false;

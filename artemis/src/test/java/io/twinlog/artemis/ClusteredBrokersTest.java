@@ -179,7 +179,7 @@ class ClusteredBrokersTest {
         sendAndLeave(as("gauge").username("tardy"), "overtaken");
         east.awaitLog("A tardy login has begun");
         BareClient next = admitted(east.port, as("gauge").username("tardy"));
-        Files.createFile(folder.resolve("go"));
+        Files.createFile(folder.resolve("tardy"));
 
         assertThat(reader.receive()).isEqualTo("overtaken");
         assertThat(connect(east.port, as("other-gauge").username("tardy")).answer())

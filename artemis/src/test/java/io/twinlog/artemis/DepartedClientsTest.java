@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.mqtt.MqttConnAckMessage;
 import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
@@ -60,7 +61,7 @@ class DepartedClientsTest {
         broker = BrokerProcess.clustered(folder, "only", String.join(",", cluster.seatAddresses()), ports, ports + 4)
                 .awaitLog("Twinlog admits")
                 .awaitLog("The broker has started");
-        for (String user : List.of("ada", "tardy")) {
+        for (String user : List.of("ada", "tardy", "tardy2")) {
             db.put(
                     "mqtt_users",
                     with("name", user)
@@ -137,9 +138,58 @@ class DepartedClientsTest {
                 exchange(next, "silent");
             }
             awaitRelease("silent");
-            Files.createFile(folder.resolve("go"));
+            Files.createFile(folder.resolve("tardy"));
             assertThat(reader.receive()).isEqualTo("once");
             assertThat(reader.receive()).isEqualTo("end");
+        }
+    }
+
+    @Test
+    void aCleanStartThatWasGivenUpLeavesTheDevicesLaterSession() throws Exception {
+        try (BareClient reader = readerOf("overtaken");
+                BareClient givenUp = new BareClient(broker.port)) {
+            givenUp.send(as("overtaken").username("tardy2").build(), BareClient.message("overtaken", "late"));
+            broker.awaitLog("A tardy2 login has begun");
+            givenUp.hangUp();
+            try (BareClient next = admitted(lasting("overtaken"))) {
+                assertThat(next.subscribe("kept")).isTrue();
+            }
+            awaitRelease("overtaken");
+            Files.createFile(folder.resolve("tardy2"));
+            assertThat(reader.receive()).isEqualTo("late");
+        }
+        try (BareClient back = new BareClient(broker.port)) {
+            assertThat(back.send(lasting("overtaken").build()).next(MqttMessageType.CONNACK))
+                    .map(answer ->
+                            ((MqttConnAckMessage) answer).variableHeader().isSessionPresent())
+                    .contains(true);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"MQTT_3_1_1,0,false,will", "MQTT_5,0,false,will", "MQTT_5,3600,false,end", "MQTT_5,0,true,end"})
+    void theWillOfASessionThatIsNotKeptIsPublishedOnlyIfItIsDue(
+            MqttVersion version, int delay, boolean disconnects, String heard) throws Exception {
+        String id = "will-" + version + delay + disconnects;
+        MqttMessage connect = lasting(id)
+                .protocolVersion(version)
+                .willFlag(true)
+                .willTopic(id)
+                .willMessage("will".getBytes(UTF_8))
+                .willProperties(property(MqttPropertyType.WILL_DELAY_INTERVAL, delay))
+                .build();
+        MqttMessage last = disconnects
+                ? MqttMessageBuilders.disconnect()
+                        .properties(property(MqttPropertyType.SESSION_EXPIRY_INTERVAL, 60))
+                        .build()
+                : MqttMessage.PINGREQ;
+        try (BareClient reader = readerOf(id)) {
+            sendAndLeave(connect, BareClient.message(id, "left"), last);
+            assertThat(reader.receive()).isEqualTo("left");
+            try (BareClient next = admitted(lasting(id))) {
+                assertThat(next.publish(id, "end")).isTrue();
+            }
+            assertThat(reader.receive()).isEqualTo(heard);
         }
     }
 

@@ -17,7 +17,6 @@ import io.twinlog.broker.Policies.TopicList;
 import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.broker.policy.Subject;
 import io.twinlog.broker.policy.TopicPattern;
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.launcher.FreePorts;
@@ -71,6 +70,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Permissions, limits, kicks, sessions and queues on two real brokers that share nothing but Twinlog, with Paho as the client. */
@@ -435,32 +435,41 @@ class FleetRulesTest {
         assertThat(device(east, id, "office", false).hadASession).isTrue();
     }
 
-    @Test
-    @KnownBug(
-            journal = "a-departed-clients-session-is-not-recorded",
-            failsWith = "whether the older session is resumed")
-    void aCleanStartEndsTheSessionOfAClientThatLeftBeforeItsConnack() throws Exception {
+    @ParameterizedTest
+    @CsvSource({
+        "MQTT_3_1_1,false,false",
+        "MQTT_3_1_1,false,true",
+        "MQTT_5,false,false",
+        "MQTT_5,true,false",
+        "MQTT_5,true,true"
+    })
+    void aCleanStartEndsTheSessionOfAClientThatLeftBeforeItsConnack(
+            MqttVersion version, boolean beginsClean, boolean isReadLate) throws Exception {
+        String id = "hasty-" + version + beginsClean + isReadLate;
         Device office = device(east, "witness", "office", true);
-        office.subscribe("hasty");
+        office.subscribe(id);
+        if (isReadLate) {
+            device(west, id, "office", true).client.disconnect();
+            await(() -> db.get("fleet_clients", with("id", id)).isEmpty());
+        }
         cluster.pause("n1");
         try (BareClient hasty = new BareClient(east.port)) {
             hasty.send(
-                            MqttMessageBuilders.connect()
-                                    .clientId("hasty")
-                                    .cleanSession(false)
-                                    .username("office")
-                                    .password("key".getBytes(UTF_8))
+                            lasting(id, 3600)
+                                    .protocolVersion(version)
+                                    .cleanSession(beginsClean)
                                     .build(),
-                            BareClient.message("hasty", "sent"))
+                            BareClient.message(id, "sent"))
                     .hangUp();
         } finally {
             cluster.resume("n1");
         }
         office.inbox.take();
+        if (!isReadLate) {
+            device(west, id, "office", true).client.disconnect();
+        }
 
-        device(west, "hasty", "office", true).client.disconnect();
-
-        assertThat(device(east, "hasty", "office", false).hadASession)
+        assertThat(device(east, id, "office", false).hadASession)
                 .as("whether the older session is resumed")
                 .isFalse();
     }
@@ -668,6 +677,17 @@ class FleetRulesTest {
                         .and(
                                 "keyHash",
                                 PasswordHash.of("key".getBytes(UTF_8), 1).text()));
+    }
+
+    private static MqttMessageBuilders.ConnectBuilder lasting(String clientId, int seconds) {
+        MqttProperties expiry = new MqttProperties();
+        expiry.add(new IntegerProperty(MqttPropertyType.SESSION_EXPIRY_INTERVAL.value(), seconds));
+        return MqttMessageBuilders.connect()
+                .protocolVersion(MqttVersion.MQTT_5)
+                .clientId(clientId)
+                .username("office")
+                .password("key".getBytes(UTF_8))
+                .properties(expiry);
     }
 
     private static MqttConnectOptions options(String user, boolean isClean) {

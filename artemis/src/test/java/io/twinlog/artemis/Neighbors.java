@@ -8,7 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.security.auth.Subject;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.callback.CallbackHandler;
@@ -86,9 +87,9 @@ public final class Neighbors {
         return name.getName();
     }
 
-    /** It knows nobody. The user "slow" waits for its answer until there is a file named "answer", and the first login of "tardy" for "go". */
+    /** It knows nobody. The user "slow" waits for its answer until there is a file named "answer", and the first login of each "tardy…" for a file of its name. */
     public static final class Login implements LoginModule {
-        private static final AtomicBoolean TARDY = new AtomicBoolean(true);
+        private static final Set<String> TARDY = ConcurrentHashMap.newKeySet();
 
         private CallbackHandler handler;
 
@@ -103,9 +104,9 @@ public final class Neighbors {
             if ("slow".equals(name)) {
                 System.out.println("A slow login has begun");
                 Waiting.until(() -> Files.exists(Path.of("answer")), Duration.ofMinutes(2));
-            } else if ("tardy".equals(name) && TARDY.getAndSet(false)) {
-                System.out.println("A tardy login has begun");
-                Waiting.until(() -> Files.exists(Path.of("go")), Duration.ofMinutes(2));
+            } else if (String.valueOf(name).startsWith("tardy") && TARDY.add(name)) {
+                System.out.println("A " + name + " login has begun");
+                Waiting.until(() -> Files.exists(Path.of(name)), Duration.ofMinutes(2));
             }
             throw new FailedLoginException("unknown");
         }
