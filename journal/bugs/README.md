@@ -39,7 +39,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Epochs were used again after every machine booted from a snapshot](epochs-after-secret-snapshots.md) | An assumption |
 | [At feature level 3, a node that missed its verdict served its wrong row](verdicts-are-missed-at-level-3.md) | Fixed |
 | [A crowd of devices kept a busy broker working for those that had given up](b1-a-crowd-outwaits-its-own-connects.md) | Fixed |
-| [The session of a client that left before its CONNACK is not recorded](a-departed-clients-session-is-not-recorded.md) | Open |
+| [A client that left before its CONNACK began a session that no clean start ended](a-departed-clients-session-is-not-recorded.md) | Fixed |
 | [A clean start that was given up hid a session from the next](an-abandoned-clean-start-hides-a-session.md) | Fixed |
 | [On Artemis, retained messages passed by the permissions](retained-messages-pass-by-permissions.md) | Fixed |
 | [On Artemis, a topic with a backslash was judged as another](a-backslash-escapes-a-denial.md) | Fixed |
