@@ -4,5 +4,5 @@
 - **Cause.** The check added the growth of the whole transaction, with its other tables and indexes, to one table's size, and was skipped if that growth was not positive. A one-shot run has already changed the table, so its growth also counted twice.
 - **Fix.** Growth is counted for each table, and added to the size only while the writes are private.
 - **Cost.** One update of a small map for each write, under a cap only.
-- **What is left.** Transactions that have not committed do not see each other's growth. A thousand at once, each with a disk row and 10 KB in memory, left 126 rows under a cap of 1 MiB. The manual says so.
+- **Later.** Transactions that had not committed [did not see each other's growth](uncommitted-transactions-pass-a-cap.md).
 - **Test.** `CapsTest.rowsThatMoveFromAnotherTableCountAgainstTheCap` and `aTransactionMayFillEachOfItsTablesToTheCap`
