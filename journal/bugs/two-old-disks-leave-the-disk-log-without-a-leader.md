@@ -5,5 +5,5 @@
 - **Cause.** n5's old copy alone held the first entry of a new era. So n5 ignored what the others, whose logs were of the earlier era, had seen of its starts. They in turn refused to record the start of a disk that they knew to be old.
   n5 could neither pass its check nor be exposed, and its log set a floor that no other seat could reach.
 - **Fix.** A disk that has yet to pass counts as old once so many witnesses refuse it that it never can. It sets its files aside, and is rebuilt. Letting witnesses record such a start would have erased the evidence.
-- **Cost.** None in other cases. The rule takes an era that most voters lack for uncommitted. That is untrue if those voters were themselves swapped for disks from before it, which also know of the missing start. Nobody else has checked this argument.
-- **Test.** `SeedsTest.anOldDiskThatAloneHoldsTheStartOfAnEraIsRebuilt` runs that seed, which failed without the fix. A change to the simulator can lead it elsewhere, so a scripted case is still wanted.
+- **Cost.** The first form of the rule took an era that most voters lack for uncommitted. That [lost commits](old-disks-outvote-the-commits-of-an-era.md), so it now applies only to an era that the log does not show to be established.
+- **Test.** `SeedsTest.anOldDiskThatAloneHoldsTheStartOfAnEraIsRebuilt` runs that seed, which failed without the fix. `ErasTest` has a scripted case of the same name, which fails without it too.

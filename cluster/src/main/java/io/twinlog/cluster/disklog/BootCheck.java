@@ -11,9 +11,11 @@ import io.twinlog.cluster.messages.Sighting;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Position;
+import io.twinlog.raft.RaftLog;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +34,15 @@ final class BootCheck {
     private final ClusterContext context;
     private final Peers peers;
     private final Boots boots;
+    /** The last era that this log shows to have begun on a majority. Only after that does a lock manager propose anything. */
+    private final long establishedEra;
 
-    BootCheck(
-            ClusterContext context, Peers peers, DiskIdentity booted, Configuration voters, List<Sighting> sightings) {
+    BootCheck(ClusterContext context, Peers peers, DiskIdentity booted, RaftLog log, List<Sighting> sightings) {
+        Configuration voters = log.configuration();
+        long established = LongStream.rangeClosed(log.commitIndex() + 1, log.lastIndex())
+                .filter(index -> DiskTables.isEngineCommand(log.entry(index)))
+                .reduce(log.commitIndex(), Math::max);
+        this.establishedEra = Era.of(log.positionAt(established).term());
         this.context = context;
         this.peers = peers;
         this.disk = new Member(context.name(), booted.diskId());
@@ -79,15 +87,19 @@ final class BootCheck {
         return null;
     }
 
-    /** Whether the check can never pass, since witnesses flush no boot of a disk that lacks one, whatever the era of its log. */
+    /** Whether the check can never pass. The disk is then an old copy, even if its log ends in an era that they lack. */
     boolean isRefusedByEveryMajority(Configuration voters) {
         List<Member> refusing = witnesses().stream()
-                .filter(peer -> peer.report().disk().sightings().stream()
-                        .anyMatch(seen ->
-                                concernsUs(seen) && !seen.outvoted() && boots.lacks(seen.bootCount(), seen.bootId())))
+                .filter(peer -> refuses(peer) && Witness.speaksFor(peer, establishedEra))
                 .map(Peer::disk)
                 .toList();
         return !refusing.isEmpty() && !voters.hasQuorum(voter -> !refusing.contains(voter));
+    }
+
+    /** A witness flushes no boot of a disk that lacks one which it saw. */
+    private boolean refuses(Peer peer) {
+        return peer.report().disk().sightings().stream()
+                .anyMatch(seen -> concernsUs(seen) && !seen.outvoted() && boots.lacks(seen.bootCount(), seen.bootId()));
     }
 
     /** Whether a seat remembers that this disk's tables differed from a majority's. */
@@ -123,7 +135,7 @@ final class BootCheck {
         }
         List<Member> confirming = Stream.concat(
                         Stream.of(disk),
-                        witnesses().stream().filter(this::isFlushedBy).map(Peer::disk))
+                        witnesses().stream().filter(this::isAnsweredBy).map(Peer::disk))
                 .toList();
         return voters.hasQuorum(confirming::contains)
                 || witnesses().stream()
@@ -165,8 +177,13 @@ final class BootCheck {
         return peer.report().disk().diskId() == 0 && waited < OPENING_PATIENCES * context.intervals.patience();
     }
 
-    boolean isFlushedBy(Peer peer) {
-        return Objects.requireNonNull(peer.lastBeacon()).witnessedBoot() == boots.current();
+    /**
+     * Whether the peer has flushed this boot, or refuses to for what it saw before the era. It forgets that when it enters
+     * the era, which it may be able to do only from this disk.
+     */
+    boolean isAnsweredBy(Peer peer) {
+        return Objects.requireNonNull(peer.lastBeacon()).witnessedBoot() == boots.current()
+                || (refuses(peer) && !Witness.speaksFor(peer, establishedEra));
     }
 
     private List<Peer> witnesses() {

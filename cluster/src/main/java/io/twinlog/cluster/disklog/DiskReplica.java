@@ -638,7 +638,7 @@ public final class DiskReplica {
             identity = booted;
             image = loaded;
             checkedLog = loaded.log(bootstrapConfig);
-            bootCheck = new BootCheck(context, peers, booted, checkedLog.configuration(), loaded.sightings());
+            bootCheck = new BootCheck(context, peers, booted, checkedLog, loaded.sightings());
             trust.onBoot(booted, loaded, bootCheck);
             enter(DiskPhase.CHECKING);
         });

@@ -36,17 +36,17 @@ final class ForkResolver {
 
     /** The fork at which this node must give way, if there is one. */
     Optional<Fork> find(Configuration own) {
-        List<Peer> forkResolver = peers.heard().stream()
+        List<Peer> rivals = peers.heard().stream()
                 .filter(peer -> peer.hasOtherHistory() || isFromBeforeOurEra(peer))
                 .toList();
-        forkResolver.stream()
+        rivals.stream()
                 .filter(Peer::hasOtherHistory)
                 .filter(rival -> witness.exposes(rival) || hasForgottenOurEntry(rival))
                 .map(Peer::disk)
                 .forEach(exposed::add);
         exposed.retainAll(own.members());
-        List<Peer> leaders = workingLeaders(forkResolver).toList();
-        for (Peer rival : forkResolver) {
+        List<Peer> leaders = workingLeaders(rivals).toList();
+        for (Peer rival : rivals) {
             Configuration theirs = rival.report().disk().configuration();
             Lineage lineage = Objects.requireNonNull(rival.lastBeacon()).lineage();
             // Most of its majority may be unknown here, and out of earshot. That it keeps up shows that there is one.

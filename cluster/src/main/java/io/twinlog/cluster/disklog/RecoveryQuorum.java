@@ -60,7 +60,7 @@ final class RecoveryQuorum {
         this.seats = peers.seatsNotRemoved();
         this.own = new Log(boot.disk, log.last(), log.configuration(), trust, false);
         this.amongStrangers = boot.amongStrangers;
-        this.knowsOurBoot = peer -> trust != Trust.SOUND || boot.isFlushedBy(peer);
+        this.knowsOurBoot = peer -> trust != Trust.SOUND || boot.isAnsweredBy(peer);
         // A leader that has restarted may have committed, after an earlier answer, an entry that it no longer holds.
         long since = peers.heard().stream().mapToLong(Peer::firstHeardAt).reduce(boot.begunAt, Math::max);
         List<Peer> fresh = peers.heard().stream()
@@ -257,20 +257,6 @@ final class RecoveryQuorum {
             }
         }
         return Optional.empty();
-    }
-
-    /**
-     * Whether the rest of a majority is still up in the epoch of this disk's last stop, and has noted this boot as the next.
-     * On another machine the disk would have been in doubt, and would have needed an answer from one of them.
-     */
-    boolean sawNoOtherBootSince(long epoch) {
-        List<Member> watchers = witnesses.stream()
-                .filter(knowsOurBoot)
-                .filter(peer -> peer.standing().up() && peer.standing().epoch() == epoch)
-                .filter(peer -> peer.report().diskTestimony().trust() == Trust.SOUND)
-                .map(Peer::disk)
-                .toList();
-        return newest(sources()).voters().hasQuorum(disk -> disk.equals(own.disk()) || watchers.contains(disk));
     }
 
     /** Whether the disks that are not known to be old make a majority, and so hold every commit between them. */

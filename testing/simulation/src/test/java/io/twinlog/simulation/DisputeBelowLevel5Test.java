@@ -11,7 +11,9 @@ import io.twinlog.client.TableBuilder;
 import io.twinlog.node.NodeSettings;
 import io.twinlog.node.integrity.VerifyReport.Outcome;
 import io.twinlog.ports.FeatureLevel;
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.transactions.state.Disputes;
+import io.twinlog.transactions.state.TableRef;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,25 @@ class DisputeBelowLevel5Test extends DisputeTest {
         }
         assertThat(cluster.awaitLeader()).isNotEqualTo(informed);
         expectWaitUntilTrusted(right);
+    }
+
+    /** A node of 0.5.0 gets the record with a copy of the tables, and passes over the entry that ends the dispute. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecordThatOutlivedItsDisputeGoesByItself(boolean onEverySeat) {
+        flushTheDiskTables();
+        TableRef table = TableRef.of(cluster.await(db.tables().schemaAsync()).table(DISK));
+        List<SimulatedNode> seats = seatsExcept(replica);
+        Disputes ended = new Disputes(List.of(new Disputes.Dispute(
+                table, true, seats.stream().map(SimulatedNode::name).toList())));
+        for (SimulatedNode node : onEverySeat ? seats : seats.subList(0, 1)) {
+            node.tableDisk().tamper(Disputes.KEY, ended.write(new ByteSink()).toByteArray());
+            restart(node);
+        }
+        cluster.runFor(10 * SECOND);
+
+        assertThat(cluster.nodes())
+                .allMatch(node -> node.node().integrity().status().waitingFor().isEmpty());
     }
 
     /** Writes until no restart replays the entries so far. */

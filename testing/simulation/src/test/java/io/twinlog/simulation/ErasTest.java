@@ -365,6 +365,72 @@ class ErasTest {
         cluster.awaitReady(List.of(replica));
     }
 
+    @Test
+    void anOldDiskThatAloneHoldsTheStartOfAnEraIsRebuilt() {
+        start(1, 3);
+        List<SimulatedNode> left = all.subList(0, 2);
+        all.forEach(SimulatedNode::cutPower);
+        left.forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+        var _ = cluster.declareLost(left.getFirst(), List.of(all.getLast()));
+        cluster.await("the era has a leader", () -> left.stream().anyMatch(ErasTest::leadsDiskLog));
+        SimulatedNode old =
+                left.stream().filter(ErasTest::leadsDiskLog).findAny().orElseThrow();
+        List<SimulatedNode> others = cluster.nodesExcept(List.of(old));
+        others.forEach(SimulatedNode::cutPower);
+        cluster.runFor(SECOND);
+        old.cutPower();
+        Runnable snapshot = OldCopies.take(old);
+        others.forEach(witness -> runAlone(List.of(old, witness)));
+        snapshot.run();
+
+        restart(all);
+        cluster.runFor(5 * SECOND);
+        assertThat(cluster.world().trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isOne();
+        assertThat(cluster.await(count(db, "a", DISK))).isOne();
+        Agreement.checkAtRest(cluster, all);
+    }
+
+    /** The other two remember starts of the intact disk that the history before the era had. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void oldDisksDoNotOutvoteTheOnlyOneWithTheCommitsOfAnEra(long seed) {
+        start(seed, 3);
+        SimulatedNode lost = cluster.awaitLeader();
+        List<SimulatedNode> left = cluster.nodesExcept(List.of(lost));
+        SimulatedNode intact = left.getFirst();
+        SimulatedNode swapped = left.getLast();
+        all.forEach(SimulatedNode::cutPower);
+        List<Runnable> beforeTheStarts = left.stream().map(OldCopies::take).toList();
+        List.of(lost, swapped).forEach(witness -> runAlone(List.of(intact, witness)));
+        List.of(lost, swapped).forEach(witness -> runAlone(List.of(intact, witness)));
+        Runnable beforeTheEra = OldCopies.take(swapped);
+        beforeTheStarts.forEach(Runnable::run);
+        left.forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+        assertThat(cluster.await(cluster.declareLost(intact, List.of(lost))).done())
+                .isTrue();
+        commit(5);
+
+        left.forEach(SimulatedNode::cutPower);
+        beforeTheEra.run();
+        restart(all);
+        assertThat(cluster.await(count(cluster.connect(), "a", DISK))).isEqualTo(6);
+        cluster.runFor(5 * SECOND);
+        Agreement.checkAtRest(cluster, all);
+    }
+
+    /** They record each other's starts, and wait for the other seats. */
+    private void runAlone(List<SimulatedNode> nodes) {
+        nodes.forEach(SimulatedNode::start);
+        cluster.runFor(2 * SECOND);
+        nodes.forEach(SimulatedNode::cutPower);
+    }
+
+    private static boolean leadsDiskLog(SimulatedNode node) {
+        return node.name().equals(status(node).disk().leader());
+    }
+
     private void start(long seed, int seats) {
         cluster = SimulatedCluster.start(seed, seats);
         db = connectAndCreateTables(cluster);
