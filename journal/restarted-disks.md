@@ -61,9 +61,19 @@ The [guarantees](../docs/guarantees.md#assumptions) assume that none of these ha
 **A machine is rolled back with its running process.** In the twin, the machine was only paused at the moment of the snapshot, and the later commit was never asked for. A pause may last any time, and the wall clock may jump, so neither tells the runs apart.
 A majority with a paused member is up and intact, and must commit. The proof does not cover a *stopped* node that goes back with its `/dev/shm`, although we had claimed so: its twin is a restart, and a restart can be made to wait.
 
-**Every seat goes back together.** In the twin, all machines lost power at the moment of the snapshots. That cluster must come back by itself, with its tokens. So the later commits go, revoked tokens return, and epochs may repeat.
+**Every seat goes back together.** In the twin, all machines lost power at the moment of the snapshots. That cluster must come back by itself, with its tokens. So the later commits go, and revoked tokens return.
 A seat that has been down since then need not go back, as it is there already.
 This needs every seat that the old folders and the present settings name. "Every node in reach" is too wide, since one named seat that is absent makes the rest wait. A founder from [before the cluster grew](bugs/h10-folder-from-before-the-cluster-grew.md), with its old settings, is the case of one seat.
+
+That twin alone does not show that epochs must repeat, since a cluster may pick any higher number after a power cut. It [usually picks one that is high enough](bugs/epochs-after-secret-snapshots.md). Three cases are left.
+
+| the lost history | why its epoch is not passed |
+| --- | --- |
+| Had one or two seats | In a third run those seats grew into a cluster, which made the same resets and still runs. The old seats have the same inputs, and must stay *below* that epoch. No number is both above and below it |
+| Began an era at time t | In a third run the power failed a day before t, with clocks that were a day fast, and a declared restore followed within the hour. The inputs are the same, and the epoch must stay below that restore's, which is below t |
+| Made more than one reset a second on average, counting the time to boot from the snapshots | This is a choice, and has no proof. A reset could wait until the clock has caught up with its number. That would add up to a second to a recovery, for a history that needs most nodes to restart every second |
+
+So in the first two cases one run has to be assumed away, and the guarantees take the one in which an operator forgot a flag. `SecretSnapshotsTest` has them with and without it.
 
 **A disk cuts the synced end off a log of 0.4.0.** That release kept no synced mark of the log's end. In the twin, the record was never synced and the power failed. The folders [are equal byte for byte](bugs/h8-bad-bit-passes-for-a-torn-tail.md).
 

@@ -73,6 +73,50 @@ class SecretSnapshotsTest {
         }
     }
 
+    @Test
+    void oneSeatRepeatsAnEpochUnlessItIsToldOfTheRestore() {
+        startAndTakeSnapshots(1);
+        restartAll(SimulatedNode::kill);
+        expectOnlyTheFlagToRaiseTheEpoch();
+    }
+
+    @Test
+    void anEraThatTheSnapshotsMissedIsPassedOnlyWithTheFlag() {
+        startAndTakeSnapshots(3);
+        beginEra();
+        expectOnlyTheFlagToRaiseTheEpoch();
+    }
+
+    /** Both sides of an assumption in the guarantees. journal/restarted-disks.md says why the first cannot be otherwise. */
+    private void expectOnlyTheFlagToRaiseTheEpoch() {
+        long seen = epoch();
+
+        bootFromTheSnapshots();
+        assertThat(epoch()).as("the epoch after the secret restore").isLessThanOrEqualTo(seen);
+
+        all.forEach(SimulatedNode::cutPower);
+        snapshots.forEach(Runnable::run);
+        beginEra();
+        assertThat(epoch()).as("the epoch after the declared restore").isGreaterThan(seen);
+    }
+
+    @Test
+    void theEpochRisesPastOneThatLastedUnderASecondIfBootingTakesASecond() {
+        startAndTakeSnapshots(3);
+        all.forEach(SimulatedNode::kill);
+        all.forEach(SimulatedNode::start);
+        cluster.awaitReady(all);
+        long seen = epoch();
+
+        all.forEach(SimulatedNode::cutPower);
+        snapshots.forEach(Runnable::run);
+        cluster.runFor(SECOND);
+        all.forEach(SimulatedNode::start);
+
+        cluster.awaitReady(all);
+        assertThat(epoch()).as("the epoch after the brief one").isGreaterThan(seen);
+    }
+
     private void expectHigherEpochs(int seats) {
         startAndTakeSnapshots(seats);
         restartAll(SimulatedNode::kill);

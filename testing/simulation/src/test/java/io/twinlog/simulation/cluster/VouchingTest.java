@@ -219,16 +219,28 @@ class VouchingTest {
                 .hasStackTraceContaining("the data folder of n1 belongs to cluster");
     }
 
-    @Test
-    void aMachineThatIsRolledBackWithItsCountOfFlushesWaits() {
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aMachineThatIsRolledBackWithItsCountOfFlushesWaits(boolean stoppedForTheSnapshot) {
         ToyCluster all = ToyCluster.running(1, 3);
         ToyNode holder = all.leader();
         ToyNode stale = all.followers().getFirst();
         ToyNode old = all.followers().getLast();
         stale.kill();
+        if (stoppedForTheSnapshot) {
+            old.kill();
+        }
         Runnable snapshot = old.snapshot();
         byte[] count = old.host.flushCounter().read();
-        all.expectAgreement(List.of(holder, old));
+        if (stoppedForTheSnapshot) {
+            old.start();
+            all.world.runFor(10 * SECOND);
+            assertThat(old.cluster.status().disk().term())
+                    .as("it waits already, so no commit rests on it")
+                    .isZero();
+        } else {
+            all.expectAgreement(List.of(holder, old));
+        }
         holder.kill();
         old.kill();
         snapshot.run();
