@@ -40,8 +40,15 @@ final class Attempts<T extends @Nullable Object> {
                     "a transaction's function must not begin another, which would commit by itself: use the one that it was given");
         }
         CompletableFuture<Attempts<T>> turn = calls.promise();
-        whenItMayBegin(calls, turn, turn::complete);
-        Attempts<T> attempts = Promise.await(turn);
+        whenItMayBegin(calls, refusal -> turn.completeExceptionally(Promise.wrap(refusal)), turn::complete);
+        Attempts<T> attempts;
+        try {
+            attempts = Promise.await(turn);
+        } finally {
+            if (turn.isCompletedExceptionally()) {
+                calls.client().transactions.onRefusalHeard();
+            }
+        }
         Throwable thrown = null;
         INSIDE.set(calls.client());
         try {
@@ -63,13 +70,17 @@ final class Attempts<T extends @Nullable Object> {
     static <T extends @Nullable Object> CompletableFuture<Committed<T>> runAsync(
             Calls calls, Function<Transaction, ? extends CompletionStage<T>> function) {
         CompletableFuture<Committed<T>> outcome = calls.promise();
-        Attempts.<T>whenItMayBegin(calls, outcome, attempts -> attempts.attemptUntilSettled(function, outcome));
+        Consumer<TwinlogException> refused = refusal -> {
+            calls.client().transactions.onRefusalHeard();
+            outcome.completeExceptionally(refusal);
+        };
+        Attempts.<T>whenItMayBegin(calls, refused, attempts -> attempts.attemptUntilSettled(function, outcome));
         return outcome;
     }
 
-    /** @param refused is failed if its turn comes too late */
+    /** @param refused is told if its turn comes too late */
     private static <T extends @Nullable Object> void whenItMayBegin(
-            Calls calls, CompletableFuture<?> refused, Consumer<Attempts<T>> begin) {
+            Calls calls, Consumer<TwinlogException> refused, Consumer<Attempts<T>> begin) {
         Call.Terms terms = calls.onAnyNode().terms();
         calls.client().transactions.enter(new OpenTransactions.Ticket(terms) {
             private volatile @Nullable Attempts<T> begun;
@@ -92,7 +103,7 @@ final class Attempts<T extends @Nullable Object> {
 
             @Override
             protected void refuse(Reply.Failed why) {
-                refused.completeExceptionally(TwinlogException.of(why));
+                refused.accept(TwinlogException.of(why));
             }
         });
     }

@@ -4,7 +4,14 @@ import static io.twinlog.client.ScriptedCluster.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.internal.Call;
+import io.twinlog.client.internal.ClientCore;
+import io.twinlog.client.internal.Holdings;
+import io.twinlog.client.internal.OpenTransactions;
+import io.twinlog.client.internal.Settings;
+import io.twinlog.protocol.Reply;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -107,6 +114,40 @@ class CrowdTest extends ScriptedTest {
                         .join())
                 .isInstanceOf(TwinlogException.Refused.class)
                 .hasMessageContaining("transactions wait in this client");
+    }
+
+    /** Threads that are woken together stand in one queue for the processors, ahead of the transactions that have begun. */
+    @Test
+    void refusalsWaitUntilEarlierRefusedThreadsHaveRun() {
+        ClientCore core = new ClientCore(
+                cluster, new Settings(List.of("a:1"), List.of(), () -> "", true, Holdings.ofOneClient()));
+        OpenTransactions transactions = core.transactions();
+        Call.Terms terms = new Call.Terms(core.timing().now() + 100 * MS, 100 * MS, 0, null, Call.Terms.ALWAYS);
+        int[] refused = {0};
+        for (int caller = 0; caller < 5000; caller++) {
+            transactions.enter(new OpenTransactions.Ticket(terms) {
+                @Override
+                protected void begin() {
+                    transactions.onTripBegun(this);
+                }
+
+                @Override
+                protected void refuse(Reply.Failed why) {
+                    refused[0]++;
+                }
+
+                @Override
+                protected void onOverdue(Reply.Failed why) {}
+            });
+        }
+        cluster.pass(200);
+        assertThat(refused[0]).isEqualTo(256);
+
+        for (int heard = 0; heard < refused[0]; heard++) {
+            transactions.onRefusalHeard();
+            cluster.pass(0);
+        }
+        assertThat(refused[0]).isEqualTo(5000 - transactions.count());
     }
 
     /** The time that each refusal takes stands for a process whose processors are saturated. */

@@ -10,7 +10,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -25,8 +26,11 @@ public final class OpenTransactions {
 
     private static final int FEW_TRIPS = 16;
 
-    /** Callers may retry at once, so refusals could otherwise keep the event thread from the transactions that have begun. */
-    private static final int REFUSALS_PER_PASS = 256;
+    /**
+     * Callers may retry at once, so refusals could keep the processors from the transactions that have begun. So many are made in
+     * a pass of the event thread, and so many refused threads may be waiting for a processor.
+     */
+    private static final int REFUSALS_AT_ONCE = 256;
 
     /** As many as the client holds of the smallest unanswered calls. */
     private static final int MOST_WAITING = 1 << 20;
@@ -52,6 +56,7 @@ public final class OpenTransactions {
         /** Called at once, or on the event thread if it had to wait. It must {@link #leave} when it has ended. */
         protected abstract void begin();
 
+        /** It must call {@link #onRefusalHeard} once its caller runs again. */
         protected abstract void refuse(Reply.Failed why);
 
         /** It has begun, and should have ended by now. It ends so, unless it is waiting for a call. */
@@ -63,10 +68,20 @@ public final class OpenTransactions {
     private final Alarm alarm;
     private final ConcurrencyLimit window = new ConcurrencyLimit(FIRST_SIZE, PARTS_OF_TIMEOUT);
     private final LoadShedder shedder = new LoadShedder();
+
+    /** Those that must wait. They take no lock, for which the open transactions would queue behind them. */
+    private final Queue<Ticket> arrivals = new ConcurrentLinkedQueue<>();
+
+    /** Counts the arrivals, the waiting and the late. */
+    private final AtomicInteger queued = new AtomicInteger();
+
+    private final AtomicInteger unheardRefusals = new AtomicInteger();
+
+    /** Only the event thread uses this queue and the next. */
     private final Deque<Ticket> waiting = new ArrayDeque<>();
 
-    /** The tickets that are too late and have yet to be refused. Only the event thread changes this queue. */
-    private final Queue<Ticket> late = new LinkedBlockingQueue<>();
+    /** The tickets that are too late and have yet to be refused. */
+    private final Queue<Ticket> late = new ArrayDeque<>();
 
     private final Set<Ticket> open = new LinkedHashSet<>();
     private long lookedAt;
@@ -75,7 +90,7 @@ public final class OpenTransactions {
     private final AtomicInteger count = new AtomicInteger();
     private volatile long lastTripEndedAt;
     private long earliestDeadline = Timing.NEVER;
-    private boolean willAdvance;
+    private final AtomicBoolean willAdvance = new AtomicBoolean();
     private boolean closed;
 
     OpenTransactions(Driver driver, Timing timing) {
@@ -109,26 +124,30 @@ public final class OpenTransactions {
     }
 
     public void enter(Ticket ticket) {
-        synchronized (this) {
-            if (waiting.size() + late.size() >= MOST_WAITING) {
-                driver.execute(() -> ticket.refuse(TOO_MANY));
-                return;
-            }
-            if (!waiting.isEmpty() || !begins(ticket, 0, ticket.joinedAt)) {
-                if (waiting.isEmpty()) {
-                    shedder.onQueueEmpty();
-                    advanceSoon();
-                }
-                shedder.onJoined(ticket);
-                waiting.add(ticket);
-                earliestDeadline = Math.min(earliestDeadline, ticket.deadline);
-                return;
-            }
+        if (queued.get() == 0 && begins(ticket, 0, ticket.joinedAt)) {
+            ticket.begin();
+        } else if (queued.incrementAndGet() > MOST_WAITING) {
+            driver.execute(() -> refuse(ticket, TOO_MANY));
+        } else {
+            arrivals.add(ticket);
+            advanceSoon();
         }
-        ticket.begin();
     }
 
-    private boolean begins(Ticket ticket, int alsoBegun, long now) {
+    private void takeArrivals() {
+        // Callers may add them as fast as this takes them.
+        for (int left = queued.get(); left > 0 && !arrivals.isEmpty(); left--) {
+            Ticket ticket = arrivals.remove();
+            if (waiting.isEmpty()) {
+                shedder.onQueueEmpty();
+            }
+            shedder.onJoined(ticket);
+            waiting.add(ticket);
+            earliestDeadline = Math.min(earliestDeadline, ticket.deadline);
+        }
+    }
+
+    private synchronized boolean begins(Ticket ticket, int alsoBegun, long now) {
         int inFlight = trips.get() + alsoBegun;
         boolean room = closed || window.hasRoom(inFlight);
         if (room) {
@@ -154,15 +173,14 @@ public final class OpenTransactions {
             } else {
                 window.onLost(ticket, now);
             }
-            if (!waiting.isEmpty()) {
-                advanceSoon();
-            }
+        }
+        if (queued.get() > 0) {
+            advanceSoon();
         }
     }
 
     private void advanceSoon() {
-        if (!willAdvance) {
-            willAdvance = true;
+        if (!willAdvance.get() && !willAdvance.getAndSet(true)) {
             driver.execute(this::advance);
         }
     }
@@ -172,7 +190,8 @@ public final class OpenTransactions {
         long now = timing.now();
         List<Ticket> begun = new ArrayList<>();
         synchronized (this) {
-            willAdvance = false;
+            willAdvance.set(false);
+            takeArrivals();
             // Long transactions are not stuck while their trips are answered, though none of them ends.
             window.onProgress(lastTripEndedAt);
             if (window.isStuck(now)) {
@@ -190,20 +209,21 @@ public final class OpenTransactions {
                 }
             }
         }
+        queued.addAndGet(-begun.size());
         begun.forEach(Ticket::begin);
         if (!late.isEmpty()) {
-            alarm.ringBy(now);
+            alarm.ringBy(unheardRefusals.get() < REFUSALS_AT_ONCE ? now : now + Timing.TICK_BUSY);
         }
     }
 
     private void tend() {
         expire(timing.now());
-        refuse(REFUSALS_PER_PASS);
+        refuse(REFUSALS_AT_ONCE - unheardRefusals.get());
         advance();
     }
 
     /** One with a short timeout may wait behind one that is still worth beginning. */
-    private synchronized void expire(long now) {
+    private void expire(long now) {
         if (now >= earliestDeadline) {
             earliestDeadline = Timing.NEVER;
             waiting.removeIf(ticket -> {
@@ -216,7 +236,19 @@ public final class OpenTransactions {
 
     private void refuse(int most) {
         for (int left = most; left > 0 && !late.isEmpty(); left--) {
-            late.remove().refuse(Call.tooLate(0));
+            refuse(late.remove(), Call.tooLate(0));
+        }
+    }
+
+    private void refuse(Ticket ticket, Reply.Failed why) {
+        queued.decrementAndGet();
+        unheardRefusals.incrementAndGet();
+        ticket.refuse(why);
+    }
+
+    public void onRefusalHeard() {
+        if (unheardRefusals.decrementAndGet() == REFUSALS_AT_ONCE / 2) {
+            driver.execute(() -> alarm.ringBy(timing.now()));
         }
     }
 
