@@ -15,5 +15,3 @@ An independent test with two brokers found four ways.
 A retained message is checked against the consumer's rights as it is delivered. A check of the queue's name would not do, since `orders.eu` may be an ordinary queue or the subscription of `orders` to `eu`.
 
 **Cost.** One look-up of a property for each delivery, which was not measured. A retained message that is held back stays in its queue.
-
-**Left.** A user of another protocol can still make a queue with the name that a device's subscription would get.

@@ -1,5 +1,7 @@
 package io.twinlog.artemis;
 
+import org.apache.activemq.artemis.api.core.RoutingType;
+import java.util.Set;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.policy.Rights;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
@@ -22,12 +24,44 @@ record Permissions(ActiveMQServer server) {
     /** Artemis keeps a topic's retained message in the queue whose name is this and the topic's address. */
     private static final SimpleString RETAINED = SimpleString.of(MQTTUtil.MQTT_RETAIN_ADDRESS_PREFIX);
 
+    private static final Set<CheckType> ON_QUEUES = Set.of(
+            CheckType.CREATE_DURABLE_QUEUE,
+            CheckType.CREATE_NON_DURABLE_QUEUE,
+            CheckType.DELETE_DURABLE_QUEUE,
+            CheckType.DELETE_NON_DURABLE_QUEUE);
+
     /** @param queue the one that the action is on, if any */
     void require(Rights rights, CheckType action, SimpleString address, @Nullable SimpleString queue)
             throws ActiveMQSecurityException {
         if (!allows(rights, action, address, queue)) {
             throw new ActiveMQSecurityException(
                     "the user's permissions in Twinlog do not allow " + action + " on the topic " + topicOf(address));
+        } else if (queue != null && ON_QUEUES.contains(action) && !mayUse(rights, queue)) {
+            SubscriptionName taken = SubscriptionName.of(queue).orElse(null);
+            if (taken != null && !isOneWord(taken.address()) && !includes(rights.subscribe(), taken.address())) {
+                throw new ActiveMQSecurityException("the queue " + queue + " has the name of a subscription to "
+                        + topicOf(taken.address()) + ", which the user's permissions in Twinlog do not allow");
+            }
+        }
+    }
+
+    /** JMS names its durable subscriptions {@code CLIENT.WORD}, so such a name is anybody's. */
+    private boolean isOneWord(SimpleString address) {
+        return topicOf(address).chars().noneMatch(letter -> "/+#".indexOf(letter) >= 0);
+    }
+
+    /** Refuses an MQTT subscription that would get another address's messages. An operator's queue is taken to be meant. */
+    void requireOwnQueue(MQTTConnection subscriber, SimpleString queue) throws ActiveMQSecurityException {
+        Queue found = server.locateQueue(queue);
+        SubscriptionName name = SubscriptionName.of(queue).orElse(null);
+        if (found != null
+                && name != null
+                && !name.address().equals(found.getAddress())
+                && !found.isConfigurationManaged()
+                // On an anycast address a subscription shares a queue of any name.
+                && (found.getRoutingType() == RoutingType.MULTICAST
+                        || name.owner().equals(subscriber.getClientID()))) {
+            throw new ActiveMQSecurityException("the queue " + queue + " is on the address " + found.getAddress());
         }
     }
 
@@ -45,9 +79,13 @@ record Permissions(ActiveMQServer server) {
             case MANAGE, VIEW, EDIT -> true;
             // Publishers and subscribers both make addresses and queues.
             default ->
-                (includes(rights.publish(), address) || includes(rights.subscribe(), address))
+                mayUse(rights, address)
                         && (queue == null || !queue.startsWith(RETAINED) || includes(rights.subscribe(), queue));
         };
+    }
+
+    private boolean mayUse(Rights rights, SimpleString address) {
+        return includes(rights.publish(), address) || includes(rights.subscribe(), address);
     }
 
     private boolean includes(Rights.Topics topics, SimpleString address) {

@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import org.apache.activemq.artemis.api.core.SimpleString;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.policy.Rights;
 import java.util.Map;
@@ -49,10 +50,12 @@ final class SessionRules {
             if (login != null) {
                 Rights rights = rightsNow.apply(login);
                 permissions.require(rights, action, address, queue);
-                if (action == CheckType.SEND
-                        && queue != null
-                        && session.getRemotingConnection() instanceof MQTTConnection) {
-                    permissions.requireQueueOnAddress(rights, address, queue);
+                if (queue != null && session.getRemotingConnection() instanceof MQTTConnection mqtt) {
+                    if (action == CheckType.SEND) {
+                        permissions.requireQueueOnAddress(rights, address, queue);
+                    } else if (action == CheckType.CONSUME) {
+                        permissions.requireOwnQueue(mqtt, queue);
+                    }
                 }
             }
             if (queues != null && queue != null) {
@@ -88,10 +91,16 @@ final class SessionRules {
                 .ifPresent(this::onNewRights);
     }
 
-    /** Artemis copies a filter's retained messages to any queue that has the subscription's name, whatever its address. */
+    /**
+     * Two kinds of message get past the check of the queue's address. Artemis copies a filter's retained messages to any queue with
+     * the subscription's name, and its own wildcards also match a first level that begins with {@code $}.
+     */
     boolean mayDeliver(ServerConsumer consumer, Message message) {
-        return !(message instanceof ICoreMessage)
-                || !message.containsProperty(MQTTUtil.MQTT_MESSAGE_RETAIN_INITIAL_DISTRIBUTION_KEY)
+        boolean isRetained = message instanceof ICoreMessage
+                && message.containsProperty(MQTTUtil.MQTT_MESSAGE_RETAIN_INITIAL_DISTRIBUTION_KEY);
+        SimpleString address = message.getAddressSimpleString();
+        return address == null
+                || !(isRetained || address.startsWith('$'))
                 || loginOf(consumer)
                         .map(login -> permissions.mayReceive(login.rights(), message))
                         .orElse(true);

@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import org.apache.activemq.artemis.api.core.RoutingType;
 import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -355,7 +356,8 @@ class FleetRulesTest {
         Device office = device(east, "publisher", "office", true);
         assertThat(office.retain("vault/code", "secret")).isTrue();
         assertThat(office.retain("curious/own", "open")).isTrue();
-        session(east, "curious").createQueue(QueueConfiguration.of("c1.vault.#").setAddress("curious.q"));
+        east.server.createQueue(
+                QueueConfiguration.of("c1.vault.#").setAddress("curious.q").setConfigurationManaged(true));
 
         Device curious = device(east, "c1", "curious", true);
         curious.subscribe("vault/#");
@@ -364,6 +366,45 @@ class FleetRulesTest {
         assertThat(curious.inbox.take()).isEqualTo("live");
         curious.subscribe("curious/own");
         assertThat(curious.inbox.take()).isEqualTo("open");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pump.orders.new", "pump.#", "pump.*", "pump\\.1.orders.#"})
+    void noUserTakesTheQueueNameOfASubscriptionThatItMayNotMake(String name) throws Exception {
+        addUser("squatter", "squatter/#");
+        ClientSession squatter = session(east, "squatter");
+
+        assertThatThrownBy(() -> squatter.createQueue(QueueConfiguration.of(name).setAddress("squatter.q")))
+                .isInstanceOf(ActiveMQSecurityException.class);
+        squatter.createQueue(QueueConfiguration.of("squatter." + name).setAddress("squatter.q"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"valve,alarms,ANYCAST", "valve,faults,MULTICAST", "crew,$share/crew/alarms,MULTICAST"})
+    void aSubscriptionWhoseQueueIsOnAnotherAddressIsRefused(String owner, String filter, RoutingType type)
+            throws Exception {
+        String name = owner + "." + filter.substring(filter.lastIndexOf('/') + 1);
+        session(east, "office")
+                .createQueue(QueueConfiguration.of(name).setAddress("decoy." + type).setRoutingType(type));
+
+        assertThat(device(east, "valve", "office", true).subscribe(filter)).isEqualTo(REFUSED);
+    }
+
+    @Test
+    void aWildcardBringsNoConsumerATopicThatBeginsWithADollar() throws Exception {
+        addUser("monitor", "$stats/#", "load");
+        ClientSession session = session(west, "office");
+        session.createQueue(QueueConfiguration.of("everything")
+                .setAddress("#")
+                .setFilterString("AMQAddress LIKE '%load'"));
+        ClientConsumer consumer = session.createConsumer("everything");
+        session.start();
+
+        Device monitor = device(west, "monitor", "monitor", true);
+        monitor.publish("$stats/load", "secret");
+        monitor.publish("load", "open");
+
+        assertThat(consumer.receive().getAddress()).isEqualTo("load");
     }
 
     @Test

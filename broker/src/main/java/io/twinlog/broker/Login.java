@@ -1,5 +1,6 @@
 package io.twinlog.broker;
 
+import java.util.Objects;
 import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.registry.Claimant;
@@ -72,7 +73,11 @@ public final class Login {
     volatile Rights rights = Rights.NONE;
 
     /** What it was last accepted with. */
-    record Grant(User row, @Nullable PasswordHash hash) {}
+    record Grant(User row, @Nullable PasswordHash hash) {
+        boolean hasHashAndRolesOf(Grant other) {
+            return Objects.equals(hash, other.hash) && row.roles().equals(other.row.roles());
+        }
+    }
 
     Login(Kind kind, String user, byte[] password, @Nullable String clientId, Listener listener) {
         this.kind = kind;

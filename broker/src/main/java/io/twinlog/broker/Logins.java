@@ -1,5 +1,6 @@
 package io.twinlog.broker;
 
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.broker.Login.Kind;
@@ -56,6 +57,18 @@ public final class Logins implements AutoCloseable {
         }
     }
 
+    /** @param latest what the password was last accepted with */
+    private record Use(int logins, Login.Grant latest) {
+        /** A row that has yet to accept the password may be another user's, so it can only take roles away. */
+        Set<String> rolesBy(User row) {
+            return row.passwords().contains(latest.hash())
+                    ? row.roles()
+                    : latest.row().roles().stream()
+                            .filter(row.roles()::contains)
+                            .collect(Collectors.toSet());
+        }
+    }
+
     /** A user that has logins. */
     static final class Account {
         final Chain<Login> logins = new Chain<>();
@@ -72,7 +85,7 @@ public final class Logins implements AutoCloseable {
     private boolean isTimerSet;
     private final Map<String, Account> accounts = new ConcurrentHashMap<>();
     /** How many accepted logins have each password. */
-    private final Map<PasswordInUse, Integer> inUse = new ConcurrentHashMap<>();
+    private final Map<PasswordInUse, Use> inUse = new ConcurrentHashMap<>();
 
     private final BatchedReads<String, User> reads;
     /** The users in use that each role and tenant has. */
@@ -145,8 +158,8 @@ public final class Logins implements AutoCloseable {
     /** The user's roles, with no wait, if an open connection has this password. */
     public Optional<Set<String>> rolesInUse(String user, String password) {
         return Optional.ofNullable(accounts.get(user))
-                .filter(account -> inUse.containsKey(new PasswordInUse(user, password.getBytes(UTF_8))))
-                .map(account -> account.row.roles());
+                .flatMap(account -> Optional.ofNullable(inUse.get(new PasswordInUse(user, password.getBytes(UTF_8))))
+                        .map(use -> use.rolesBy(account.row)));
     }
 
     void onChange(String user) {
@@ -342,20 +355,24 @@ public final class Logins implements AutoCloseable {
         } else if (login.clientId != null && !row.mayUse(login.clientId)) {
             refuse(login, Verdict.BAD_ID);
         } else {
-            if (login.grant == null && login.isFoundByPassword()) {
-                inUse.merge(new PasswordInUse(login.user, login.password), 1, Integer::sum);
-            }
             login.match = match.orElse(null);
-            grant(login, row, login.match);
+            Login.Grant former = login.grant;
+            Login.Grant next = new Login.Grant(row, login.match);
+            if (login.isFoundByPassword() && (former == null || !former.hasHashAndRolesOf(next))) {
+                inUse.merge(
+                        new PasswordInUse(login.user, login.password),
+                        new Use(former == null ? 1 : 0, next),
+                        (old, more) -> new Use(old.logins + more.logins, next));
+            }
+            grant(login, next);
             login.verdict.complete(Verdict.ACCEPTED);
         }
     }
 
-    private void grant(Login login, User row, @Nullable PasswordHash hash) {
-        Login.Grant next = new Login.Grant(row, hash);
+    private void grant(Login login, Login.Grant next) {
         Login.Listener listener = login.listener;
         if (!next.equals(login.grant)) {
-            login.rights = row.rights(login.user, login.clientId);
+            login.rights = next.row().rights(login.user, login.clientId);
             login.grant = next;
             login.isExternal = false;
             if (listener != null && login.verdict.isDone()) {
@@ -398,7 +415,7 @@ public final class Logins implements AutoCloseable {
         login.link = null;
         if (login.grant != null && login.isFoundByPassword()) {
             inUse.computeIfPresent(
-                    new PasswordInUse(login.user, login.password), (text, count) -> count == 1 ? null : count - 1);
+                    new PasswordInUse(login.user, login.password), (text, use) -> use.logins == 1 ? null : new Use(use.logins - 1, use.latest));
         }
         if (account.logins.isEmpty()) {
             accounts.remove(login.user);

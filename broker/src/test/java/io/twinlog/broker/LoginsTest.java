@@ -92,6 +92,41 @@ class LoginsTest {
     }
 
     @Test
+    void aPasswordGetsNoRoleOfARowThatHasYetToAcceptIt() {
+        logins.close();
+        logins = logins(
+                new PasswordChecks(Executors.newSingleThreadExecutor(Logins::newThread), blockedPool()),
+                new Logins.Times(NEVER, NEVER, NEVER));
+        Connection old = accepted();
+        change(user(PasswordHash.of(OTHER_KEY, 20_000), "devices", "admins"));
+        connect("ada", OTHER_KEY).login.firstRead.join();
+
+        assertThat(old.login.roles()).contains(Set.of("devices"));
+        assertThat(logins.rolesInUse("ada", "key")).contains(Set.of("devices"));
+    }
+
+    @Test
+    void aLaterUsersLoginEndsTheFormersConnectionsBeforeAnyNews() {
+        Connection old = accepted();
+        rows.put("ada", user(OTHER_HASH, "devices"));
+        assertThat(connect("ada", OTHER_KEY).login.verdict.join()).isEqualTo(Verdict.ACCEPTED);
+        assertThat(old.revoked.join()).isTrue();
+    }
+
+    @Test
+    void aLateLookUpDoesNotUndoADelete() throws Exception {
+        Connection open = accepted();
+        reads.clear();
+        network = new CompletableFuture<>();
+        logins.onChange("ada");
+        reads.take();
+        change(User.MISSING);
+        change(user(OTHER_HASH, "devices"));
+        network.complete(true);
+        assertThat(open.revoked.join()).isTrue();
+    }
+
+    @Test
     void anOutageEndsNothingAndAChangeInItCountsAfterwards() throws Exception {
         Connection open = accepted();
         network = CompletableFuture.failedFuture(new IllegalStateException("unreachable"));
@@ -149,7 +184,7 @@ class LoginsTest {
     @Test
     void afterMissedChangesEveryUserIsReadAgain() {
         List<Connection> fleet = fleet();
-        rows.clear();
+        deleteOrReplaceEveryUser();
         logins.onMissedChanges();
         assertThat(fleet).allMatch(device -> device.revoked.join());
     }
@@ -159,7 +194,7 @@ class LoginsTest {
         logins.close();
         logins = logins(new PasswordChecks(Logins::newThread), new Logins.Times(NEVER, NEVER, Duration.ofMillis(10)));
         List<Connection> fleet = fleet();
-        rows.clear();
+        deleteOrReplaceEveryUser();
         assertThat(fleet).allMatch(device -> device.revoked.join());
     }
 
@@ -199,6 +234,10 @@ class LoginsTest {
         network.complete(true);
         Waiting.until(() -> !changed.rights().mayPublish("news"), NEVER);
         assertThat(changed.rights().roles()).contains("new");
+    }
+
+    private void deleteOrReplaceEveryUser() {
+        rows.replaceAll((name, row) -> name.hashCode() % 2 == 0 ? User.MISSING : user(OTHER_HASH));
     }
 
     private List<Connection> fleet() {
