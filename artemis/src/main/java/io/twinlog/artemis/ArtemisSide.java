@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import java.util.stream.Stream;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandler;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
@@ -63,13 +64,18 @@ final class ArtemisSide {
 
     /** Each acceptor would close any of the broker's connections once another broker makes a session with its ID. */
     private void stopTakeoversByNotice() {
-        for (Acceptor acceptor : server.getRemotingService().getAcceptors().values()) {
+        managersOf(server).forEach(server.getManagementService()::removeNotificationListener);
+    }
+
+    /** One for each acceptor that speaks MQTT. */
+    static Stream<MQTTProtocolManager> managersOf(ActiveMQServer server) {
+        return server.getRemotingService().getAcceptors().values().stream().mapMulti((acceptor, found) -> {
             if (acceptor instanceof AbstractAcceptor known
                     && known.getProtocolMap().get(MQTTProtocolManagerFactory.MQTT_PROTOCOL_NAME)
-                            instanceof MQTTProtocolManager listener) {
-                server.getManagementService().removeNotificationListener(listener);
+                            instanceof MQTTProtocolManager manager) {
+                found.accept(manager);
             }
-        }
+        });
     }
 
     private static VarHandle field(String name, Class<?> type) {

@@ -45,6 +45,10 @@ final class LocalIds {
         });
     }
 
+    synchronized boolean has(String clientId) {
+        return waiting.containsKey(clientId) || latest.containsKey(clientId);
+    }
+
     synchronized Optional<Place> latest(String clientId) {
         return Optional.ofNullable(latest.get(clientId));
     }

@@ -15,8 +15,10 @@ final class Store implements AutoCloseable {
     final LocalIds ids = new LocalIds();
     final BacklogRoom backlogs = new BacklogRoom();
     final Intake intake = new Intake(System::nanoTime);
+    final SessionAuditor auditor;
 
     private final Settings settings;
+    private final Thread audits;
 
     Store(Settings settings, ActiveMQServer server) {
         String name = settings.broker().orElse(server.getConfiguration().getName());
@@ -31,6 +33,10 @@ final class Store implements AutoCloseable {
         this.queues = settings.queues().isEmpty() ? null : new SharedQueues(server, broker, settings.queues());
         this.sessions = new SessionRules(server, queues);
         this.connectionLogins = new ConnectionLogins(broker.logins(), caches, sessions::onNewRights);
+        this.auditor = new SessionAuditor(server, broker.sessionAudit(), ids);
+        this.audits = new Thread(auditor, "twinlog-session-audit");
+        audits.setDaemon(true);
+        audits.start();
     }
 
     /** The broker has loaded its own queues. */
@@ -49,6 +55,7 @@ final class Store implements AutoCloseable {
 
     @Override
     public void close() {
+        audits.interrupt();
         Optional.ofNullable(queues).ifPresent(SharedQueues::close);
         broker.close();
     }

@@ -1,5 +1,7 @@
 package io.twinlog.artemis;
 
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
+import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 import org.apache.activemq.artemis.api.core.RoutingType;
 import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -513,6 +515,22 @@ class FleetRulesTest {
         assertThat(device(east, id, "office", false).hadASession)
                 .as("whether the older session is resumed")
                 .isFalse();
+    }
+
+    @Test
+    void theRowOfAnExpiredSessionGoes() throws Exception {
+        BareClient.admitted(east.port, lasting("brief", 1).build()).close();
+        BareClient.admitted(east.port, lasting("asleep", 3600).build()).close();
+        assertThat(db.get("fleet_sessions", with("client", "brief"))).isPresent();
+        device(east, "awake", "office", true);
+        RemotingConnection ofEast = MQTTStateManager.getInstance(east.server).getConnectedClient("awake");
+
+        while (db.get("fleet_sessions", with("client", "brief")).isPresent()) {
+            Thread.sleep(100);
+            TwinlogPlugin.storeOf("fleet", ofEast).orElseThrow().auditor.auditOnce();
+        }
+
+        assertThat(db.get("fleet_sessions", with("client", "asleep"))).isPresent();
     }
 
     @Test

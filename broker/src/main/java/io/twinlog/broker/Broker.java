@@ -86,6 +86,7 @@ public final class Broker implements AutoCloseable {
     private final Users users;
     private final Policies policies;
     private final Logins logins;
+    private final SessionAudit sessionAudit;
     private final Consumer<String> refusals = warningsNowAndThen();
     private final AtomicBoolean isMakingTables = new AtomicBoolean();
     /** Replaced when the nodes have become another cluster, as after a restore. */
@@ -106,6 +107,7 @@ public final class Broker implements AutoCloseable {
         this.db = settings.client.apply(settings.addresses).connect();
         this.users = new Users(settings.tables, warningsNowAndThen());
         this.policies = new Policies(settings.tables, warningsNowAndThen());
+        this.sessionAudit = new SessionAudit(this, settings.tables);
         this.logins = new Logins(
                 names -> users.find(db, names),
                 users::latestRead,
@@ -143,6 +145,11 @@ public final class Broker implements AutoCloseable {
     /** For connections that have no client ID. */
     public Logins logins() {
         return logins;
+    }
+
+    /** For a broker whose stored sessions expire. */
+    public SessionAudit sessionAudit() {
+        return sessionAudit;
     }
 
     /** Completes once it can admit clients, or fails with the reason why it cannot yet. It goes on trying. */

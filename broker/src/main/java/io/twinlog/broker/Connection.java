@@ -265,7 +265,8 @@ public final class Connection {
 
     CompletableFuture<?> recordSession(Collection<String> discarded) {
         Sessions.Holders next = sessions.after(request, broker.name(), discarded);
-        return next.equals(sessions)
+        boolean mayBeUnlisted = request.keepsSession() && broker.sessionAudit().isForgetting(clientId());
+        return next.equals(sessions) && !mayBeUnlisted
                 ? CompletableFuture.completedFuture(true)
                 : attachment.thenCompose(open -> open.sessions().write(registration(), next));
     }

@@ -26,7 +26,7 @@ import java.util.function.BiConsumer;
 
 /**
  * The disk table that says which brokers have stored a session for a client ID, and which of those a clean start has ended. A row
- * is read in the ID's admission, and written only by the connection that has the ID, so no two writers meet.
+ * is read in the ID's admission, and written by the connection that has the ID, or by a {@link SessionAudit}.
  */
 final class Sessions {
     /** The brokers whose stored sessions still count, and those that must discard theirs. */
@@ -39,6 +39,23 @@ final class Sessions {
                     : stale.stream()
                             .map(item -> URLDecoder.decode(item, StandardCharsets.UTF_8))
                             .toList();
+        }
+
+        boolean has(String broker) {
+            return current.contains(item(broker)) || stale.contains(item(broker));
+        }
+
+        Holders with(String broker) {
+            Holders more = new Holders(new HashSet<>(current), stale);
+            more.current.add(item(broker));
+            return has(broker) ? this : more;
+        }
+
+        Holders without(String broker) {
+            Holders rest = new Holders(new HashSet<>(current), new HashSet<>(stale));
+            rest.current.remove(item(broker));
+            rest.stale.remove(item(broker));
+            return rest;
         }
 
         /** A name may have commas and spaces. */
@@ -75,7 +92,7 @@ final class Sessions {
                         table,
                         with("client", claim.clientId())
                                 .and("current", claim.arg(0))
-                                .and("stale", claim.arg(1)))
+                                .and("stale", claim.arg(1)).and("writer", claim.connection()))
                 .quiet());
         delete = registry.prepare((steps, claim) ->
                 steps.delete(table, with("client", claim.clientId())).quiet());
@@ -86,6 +103,8 @@ final class Sessions {
                 .key("client", STRING)
                 .column("current", STRING)
                 .column("stale", STRING)
+                // It makes each owner's write a change of the row.
+                .column("writer", STRING)
                 .build();
     }
 

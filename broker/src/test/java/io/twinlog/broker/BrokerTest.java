@@ -1,5 +1,6 @@
 package io.twinlog.broker;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -336,6 +337,50 @@ class BrokerTest {
 
         assertThat(findsAStaleSession(broker("other"), true, false)).isFalse();
 
+        assertThat(findsAStaleSession(home, false, true)).isTrue();
+    }
+
+    @Test
+    void anAuditForgetsOnlyItsOwnBrokersExpiredSessions() throws Exception {
+        Broker home = broker("home");
+        Broker other = broker("other");
+        findsAStaleSession(home, false, true);
+        findsAStaleSession(other, true, true);
+
+        other.sessionAudit().run(Set.of(), clientId -> false);
+        home.sessionAudit().run(Set.of("pump"), clientId -> true);
+        assertThat(findsAStaleSession(home, false, true)).isTrue();
+
+        home.sessionAudit().run(Set.of(), clientId -> false);
+        assertThat(db.get(tables + "_sessions", with("client", "pump"))).isEmpty();
+    }
+
+    @Test
+    void anAuditRecordsTheSessionsOfAnEarlierRelease() throws Exception {
+        Broker home = broker("home");
+        home.sessionAudit().run(Set.of("pump"), clientId -> true);
+
+        findsAStaleSession(broker("other"), true, false);
+
+        assertThat(findsAStaleSession(home, false, true)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aSessionThatBeginsDuringAnAuditStaysRecorded(int afterLook) throws Exception {
+        Broker home = broker("home");
+        findsAStaleSession(home, false, true);
+        AtomicInteger looks = new AtomicInteger();
+
+        home.sessionAudit().run(Set.of(), clientId -> {
+            if (looks.incrementAndGet() == afterLook) {
+                CompletableFuture.runAsync(() -> findsAStaleSession(home, false, true))
+                        .join();
+            }
+            return looks.get() > afterLook;
+        });
+
+        findsAStaleSession(broker("other"), true, false);
         assertThat(findsAStaleSession(home, false, true)).isTrue();
     }
 
