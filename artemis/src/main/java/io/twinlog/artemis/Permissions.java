@@ -1,11 +1,11 @@
 package io.twinlog.artemis;
 
-import org.apache.activemq.artemis.api.core.RoutingType;
-import java.util.Set;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.policy.Rights;
+import java.util.Set;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.Message;
+import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.core.config.WildcardConfiguration;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;

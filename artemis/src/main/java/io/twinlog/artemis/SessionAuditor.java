@@ -37,9 +37,8 @@ record SessionAuditor(ActiveMQServer server, SessionAudit audit, LocalIds ids) i
     void auditOnce() throws InterruptedException {
         try {
             // A broker with no acceptor for MQTT has not loaded its sessions.
-            MQTTProtocolManager mqtt = server.isActive()
-                    ? ArtemisSide.managersOf(server).findAny().orElse(null)
-                    : null;
+            MQTTProtocolManager mqtt =
+                    server.isActive() ? ArtemisSide.managersOf(server).findAny().orElse(null) : null;
             if (mqtt != null) {
                 Map<String, MQTTSessionState> states = mqtt.getStateManager().getSessionStates();
                 Set<String> lasting = states.entrySet().stream()

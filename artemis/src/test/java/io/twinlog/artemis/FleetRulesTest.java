@@ -1,8 +1,5 @@
 package io.twinlog.artemis;
 
-import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
-import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
-import org.apache.activemq.artemis.api.core.RoutingType;
 import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -46,6 +43,7 @@ import org.apache.activemq.artemis.api.core.ActiveMQIllegalStateException;
 import org.apache.activemq.artemis.api.core.ActiveMQQueueExistsException;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
+import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.api.core.client.ActiveMQClient;
 import org.apache.activemq.artemis.api.core.client.ClientConsumer;
@@ -54,10 +52,12 @@ import org.apache.activemq.artemis.api.core.client.ServerLocator;
 import org.apache.activemq.artemis.core.config.Configuration;
 import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
 import org.apache.activemq.artemis.core.config.impl.SecurityConfiguration;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
 import org.apache.activemq.artemis.core.security.Role;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.ActiveMQServers;
 import org.apache.activemq.artemis.core.server.JournalType;
+import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 import org.apache.activemq.artemis.spi.core.security.ActiveMQJAASSecurityManager;
 import org.apache.activemq.artemis.spi.core.security.jaas.InVMLoginModule;
 import org.eclipse.paho.client.mqttv3.IMqttDeliveryToken;
@@ -376,7 +376,8 @@ class FleetRulesTest {
         addUser("squatter", "squatter/#");
         ClientSession squatter = session(east, "squatter");
 
-        assertThatThrownBy(() -> squatter.createQueue(QueueConfiguration.of(name).setAddress("squatter.q")))
+        assertThatThrownBy(
+                        () -> squatter.createQueue(QueueConfiguration.of(name).setAddress("squatter.q")))
                 .isInstanceOf(ActiveMQSecurityException.class);
         squatter.createQueue(QueueConfiguration.of("squatter." + name).setAddress("squatter.q"));
     }
@@ -387,7 +388,8 @@ class FleetRulesTest {
             throws Exception {
         String name = owner + "." + filter.substring(filter.lastIndexOf('/') + 1);
         session(east, "office")
-                .createQueue(QueueConfiguration.of(name).setAddress("decoy." + type).setRoutingType(type));
+                .createQueue(
+                        QueueConfiguration.of(name).setAddress("decoy." + type).setRoutingType(type));
 
         assertThat(device(east, "valve", "office", true).subscribe(filter)).isEqualTo(REFUSED);
     }
@@ -396,9 +398,8 @@ class FleetRulesTest {
     void aWildcardBringsNoConsumerATopicThatBeginsWithADollar() throws Exception {
         addUser("monitor", "$stats/#", "load");
         ClientSession session = session(west, "office");
-        session.createQueue(QueueConfiguration.of("everything")
-                .setAddress("#")
-                .setFilterString("AMQAddress LIKE '%load'"));
+        session.createQueue(
+                QueueConfiguration.of("everything").setAddress("#").setFilterString("AMQAddress LIKE '%load'"));
         ClientConsumer consumer = session.createConsumer("everything");
         session.start();
 

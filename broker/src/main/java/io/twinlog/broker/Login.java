@@ -1,10 +1,10 @@
 package io.twinlog.broker;
 
-import java.util.Objects;
 import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.registry.Claimant;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package io.twinlog.broker;
 
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.broker.Login.Kind;
@@ -26,6 +25,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -415,7 +415,8 @@ public final class Logins implements AutoCloseable {
         login.link = null;
         if (login.grant != null && login.isFoundByPassword()) {
             inUse.computeIfPresent(
-                    new PasswordInUse(login.user, login.password), (text, use) -> use.logins == 1 ? null : new Use(use.logins - 1, use.latest));
+                    new PasswordInUse(login.user, login.password),
+                    (text, use) -> use.logins == 1 ? null : new Use(use.logins - 1, use.latest));
         }
         if (account.logins.isEmpty()) {
             accounts.remove(login.user);

@@ -92,7 +92,8 @@ final class Sessions {
                         table,
                         with("client", claim.clientId())
                                 .and("current", claim.arg(0))
-                                .and("stale", claim.arg(1)).and("writer", claim.connection()))
+                                .and("stale", claim.arg(1))
+                                .and("writer", claim.connection()))
                 .quiet());
         delete = registry.prepare((steps, claim) ->
                 steps.delete(table, with("client", claim.clientId())).quiet());
