@@ -41,6 +41,10 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A crowd of devices kept a busy broker working for those that had given up](b1-a-crowd-outwaits-its-own-connects.md) | Fixed |
 | [A client that left before its CONNACK began a session that no clean start ended](a-departed-clients-session-is-not-recorded.md) | Fixed |
 | [A clean start that was given up hid a session from the next](an-abandoned-clean-start-hides-a-session.md) | Fixed |
+| [On Artemis, a user could take the queue name of a device's subscription](a-queue-takes-a-subscriptions-name.md) | Fixed, but for names that stay shared |
+| [On Artemis, `#` brought a CORE consumer the topics that begin with `$`](a-wildcard-brings-dollar-topics.md) | Fixed |
+| [A replaced user's password had the later user's roles for a moment](an-old-password-has-a-later-users-roles.md) | Fixed |
+| [Rows of `mqtt_sessions` outlived their sessions](rows-outlive-expired-sessions.md) | Fixed |
 | [On Artemis, retained messages passed by the permissions](retained-messages-pass-by-permissions.md) | Fixed |
 | [On Artemis, a topic with a backslash was judged as another](a-backslash-escapes-a-denial.md) | Fixed |
 | [A delayed will went by old permissions](a-delayed-will-keeps-old-permissions.md) | Fixed |
