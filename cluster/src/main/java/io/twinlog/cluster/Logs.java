@@ -2,6 +2,7 @@ package io.twinlog.cluster;
 
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.Lane;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,11 @@ public interface Logs {
     /** Appends to the disk log and returns the entry's index. Only under {@link #leadership}. Never calls back. */
     long proposeDisk(byte[] command);
 
-    /** Appends to the memory log and returns the entry's index. Only under {@link #leadership}. Never calls back. */
-    long proposeMemory(byte[] entry);
+    /** Appends a copy to the memory log. Only under {@link #leadership}. Never calls back. */
+    Proposal proposeMemory(ByteBuffer entry);
+
+    /** @param entry the log's copy, which lasts as long as {@link MemoryMachine#oldestEntryInUse} asks for it */
+    record Proposal(long index, ByteBuffer entry) {}
 
     /** When and how much to propose to the memory log. Only under {@link #leadership}. */
     LogFlow flow();

@@ -1,6 +1,7 @@
 package io.twinlog.cluster;
 
 import io.twinlog.protocol.HistoryId;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,13 @@ public interface MemoryMachine {
     void clear(HistoryId history, long hashSeed);
 
     /** Applies a committed entry that came from {@link Logs#proposeMemory}; Raft's own entries are left out. */
-    void apply(long index, byte[] entry);
+    void apply(long index, ByteBuffer entry);
+
+    /**
+     * The index of the oldest entry, proposed or applied, whose bytes it will read again, or {@link Long#MAX_VALUE}. The bytes
+     * of earlier entries may be overwritten.
+     */
+    long oldestEntryInUse();
 
     /**
      * Reads the next part of a copy: about 256 KiB of rows. The source keeps nothing between parts, so a joiner may

@@ -14,6 +14,7 @@ import io.twinlog.ports.Store;
 import io.twinlog.ports.Threads;
 import io.twinlog.protocol.HistoryId;
 import io.twinlog.transactions.state.DiskState;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -135,13 +136,18 @@ public final class Node implements AutoCloseable {
     /** The logs and the engine each need the other to be made, so the logs get this stand-in. */
     private final class ToEngine implements MemoryMachine {
         @Override
+        public long oldestEntryInUse() {
+            return engine.oldestEntryInUse();
+        }
+
+        @Override
         public void clear(HistoryId history, long hashSeed) {
             engine.clear(history, hashSeed);
             integrity.onMemoryCleared();
         }
 
         @Override
-        public void apply(long index, byte[] entry) {
+        public void apply(long index, ByteBuffer entry) {
             engine.apply(index, entry);
         }
 

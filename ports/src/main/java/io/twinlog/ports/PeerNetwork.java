@@ -1,16 +1,40 @@
 package io.twinlog.ports;
 
+import io.twinlog.protocol.ByteSink;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /** Messages between nodes, named by the {@code host:port} of their seats. Any may be lost, delayed or repeated. */
 public interface PeerNetwork {
     int MAX_MESSAGE_BYTES = 256 << 20;
 
+    /** A part of up to this size has been copied by the end of the next {@link #flush}. A larger one must never change. */
+    int COPIED_PART_BYTES = 512 << 10;
+
     /**
-     * Sends the parts, joined, as one message, by the end of this pass of the loop. They are not copied and must not
-     * change. Connects if need be; drops the message if that fails or the lane's queue is full.
+     * Sends the parts, joined, as one message, by the end of this pass of the loop. Connects if need be; drops
+     * the message if that fails or the lane's queue is full.
      */
-    void send(String address, Lane lane, byte[]... parts);
+    void send(String address, Lane lane, List<ByteBuffer> parts);
+
+    default void send(String address, Lane lane, byte[]... parts) {
+        send(address, lane, Arrays.stream(parts).map(ByteBuffer::wrap).toList());
+    }
+
+    static int length(List<ByteBuffer> parts) {
+        int length = 0;
+        for (int i = 0; i < parts.size(); i++) {
+            length = Math.addExact(length, parts.get(i).remaining());
+        }
+        return length;
+    }
+
+    static byte[] join(List<ByteBuffer> parts) {
+        ByteSink message = new ByteSink(length(parts));
+        parts.forEach(message::writeBuffer);
+        return message.array();
+    }
 
     /** Sends what is queued now, for a node that is about to be busy for a while. */
     default void flush() {}

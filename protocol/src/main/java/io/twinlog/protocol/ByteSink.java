@@ -2,6 +2,7 @@ package io.twinlog.protocol;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -114,6 +115,13 @@ public final class ByteSink {
         return writeRaw(bytes, 0, bytes.length);
     }
 
+    /** Appends what remains of the buffer, and leaves its position as it is. */
+    public ByteSink writeBuffer(ByteBuffer bytes) {
+        int at = reserve(bytes.remaining());
+        bytes.get(bytes.position(), array, at, bytes.remaining());
+        return this;
+    }
+
     public ByteSink writeRaw(byte[] bytes, int offset, int length) {
         int at = reserve(length);
         System.arraycopy(bytes, offset, array, at, length);
@@ -152,14 +160,23 @@ public final class ByteSink {
         return Arrays.copyOfRange(array, offset, offset + length);
     }
 
+    /** What was written, with no copy. */
+    public ByteBuffer asBuffer() {
+        return ByteBuffer.wrap(array, 0, size);
+    }
+
     public byte[] toByteArray() {
         return Arrays.copyOf(array, size);
     }
 
     /** What was written, followed by the tail. A large tail is copied once, where writing it first would copy it twice. */
     public byte[] toByteArrayWith(byte[] tail) {
-        byte[] joined = Arrays.copyOf(array, Math.addExact(size, tail.length));
-        System.arraycopy(tail, 0, joined, size, tail.length);
+        return toByteArrayWith(ByteBuffer.wrap(tail));
+    }
+
+    public byte[] toByteArrayWith(ByteBuffer tail) {
+        byte[] joined = Arrays.copyOf(array, Math.addExact(size, tail.remaining()));
+        tail.get(tail.position(), joined, size, tail.remaining());
         return joined;
     }
 }

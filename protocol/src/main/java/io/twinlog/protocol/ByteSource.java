@@ -1,5 +1,6 @@
 package io.twinlog.protocol;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +22,11 @@ public final class ByteSource {
         this.array = array;
         this.position = offset;
         this.limit = offset + length;
+    }
+
+    /** Reads what remains of a buffer on the heap, and leaves its position as it is. */
+    public ByteSource(ByteBuffer bytes) {
+        this(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
     }
 
     public byte[] array() {

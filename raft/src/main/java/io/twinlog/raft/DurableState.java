@@ -1,5 +1,8 @@
 package io.twinlog.raft;
 
+import java.util.List;
+import java.util.function.BiConsumer;
+
 /** A member's ballot and log, and how much of them has reached the disk. */
 final class DurableState {
     final RaftLog log;
@@ -55,6 +58,26 @@ final class DurableState {
         log.restart(base, atBase);
         durableIndex = base.index();
         writtenIndex = base.index();
+    }
+
+    /** Reads a range of the log, from the archive if need be, in one or more pieces. It stops at an entry that is gone. */
+    void read(long after, long through, int pieceBytes, BiConsumer<Position, List<Entry>> reader) {
+        if (after >= through) {
+            return;
+        }
+        if (after >= log.baseIndex()) {
+            reader.accept(log.positionAt(after), log.entriesAfter(after, through, Long.MAX_VALUE));
+        } else if (after >= storage.archiveStart().index()) {
+            storage.readArchive(after, pieceBytes, archived -> {
+                List<Entry> entries = archived.entries().stream()
+                        .filter(entry -> entry.index() <= through)
+                        .toList();
+                if (!entries.isEmpty()) {
+                    reader.accept(archived.previous(), entries);
+                    read(entries.getLast().index(), through, pieceBytes, reader);
+                }
+            });
+        }
     }
 
     /** Starts a write of all that is new. What arrives meanwhile shares the next one. */

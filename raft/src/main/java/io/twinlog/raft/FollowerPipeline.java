@@ -49,9 +49,6 @@ final class FollowerPipeline {
         /** The followers that it goes through; none once the leader has sent it itself. */
         List<FollowerPipeline> relays = List.of();
 
-        /** The entries are kept for as long as they may have to be sent again. */
-        List<Entry> entries = List.of();
-
         InFlight(Position previous, List<Entry> sent, long sentAt) {
             this.previous = previous;
             this.last = sent.getLast().position();
@@ -67,6 +64,7 @@ final class FollowerPipeline {
 
     private final Member leader;
     private final long term;
+    private final DurableState state;
     private final RaftLog log;
     private final LogStorage storage;
     private final RaftHost host;
@@ -102,6 +100,7 @@ final class FollowerPipeline {
         this.leader = leader;
         this.member = member;
         this.term = state.term();
+        this.state = state;
         this.log = state.log;
         this.storage = state.storage;
         this.host = host;
@@ -261,9 +260,13 @@ final class FollowerPipeline {
             ban(late, waitedNanos, now);
             for (InFlight sent : inFlight) {
                 if (sent.last.index() > matched && sent.relays.contains(late)) {
-                    host.send(member, new Relayed(term, leader, sent.previous, sent.entries, sentCommit, List.of()));
+                    state.read(
+                            sent.previous.index(),
+                            sent.last.index(),
+                            Math.toIntExact(sent.bytes),
+                            (previous, entries) -> host.send(
+                                    member, new Relayed(term, leader, previous, entries, sentCommit, List.of())));
                     sent.relays = List.of();
-                    sent.entries = List.of();
                 }
             }
         }
@@ -395,7 +398,6 @@ final class FollowerPipeline {
         inFlightBytes += sent.bytes;
         if (!relays.isEmpty()) {
             sent.relays = relays;
-            sent.entries = entries;
             relayedThrough = sentIndex;
         }
     }

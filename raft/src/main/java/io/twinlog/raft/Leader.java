@@ -5,6 +5,7 @@ import io.twinlog.raft.Message.Copying;
 import io.twinlog.raft.Message.Missing;
 import io.twinlog.raft.Message.Rejected;
 import io.twinlog.raft.Message.TakeOver;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,7 +55,7 @@ final class Leader {
         return successor != null;
     }
 
-    long append(byte @Nullable [] payload, @Nullable Configuration configuration) {
+    long append(@Nullable ByteBuffer payload, @Nullable Configuration configuration) {
         log.append(new Entry(log.lastIndex() + 1, state.term(), payload, configuration));
         return log.lastIndex();
     }

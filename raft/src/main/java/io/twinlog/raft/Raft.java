@@ -11,6 +11,7 @@ import io.twinlog.raft.Message.Relayed;
 import io.twinlog.raft.Message.TakeOver;
 import io.twinlog.raft.Message.Vote;
 import io.twinlog.raft.Message.VoteGranted;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -123,7 +124,7 @@ public final class Raft {
     }
 
     /** Appends an entry and returns its index. A proposal during a hand-over delays it, and may defeat it. */
-    public long propose(byte[] payload) {
+    public long propose(ByteBuffer payload) {
         return requireLeading().append(payload, null);
     }
 

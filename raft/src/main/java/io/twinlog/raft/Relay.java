@@ -7,15 +7,13 @@ import java.util.List;
 /** A follower's work for its leader: it passes entries to other followers, under the leader's name and term. */
 final class Relay {
     private final Member leader;
-    private final RaftLog log;
-    private final LogStorage storage;
+    private final DurableState state;
     private final RaftHost host;
     private final Tuning tuning;
 
     Relay(Member leader, DurableState state, RaftHost host, Tuning tuning) {
         this.leader = leader;
-        this.log = state.log;
-        this.storage = state.storage;
+        this.state = state;
         this.host = host;
         this.tuning = tuning;
     }
@@ -37,29 +35,14 @@ final class Relay {
 
     /** Sends entries that are committed here, which are the same in every log. It sends none that it no longer has. */
     void forward(Forward order) {
-        if (order.after() >= order.through() || order.through() > log.commitIndex()) {
-            return;
+        if (order.through() <= state.log.commitIndex()) {
+            state.read(
+                    order.after(),
+                    order.through(),
+                    tuning.relayedBytes(),
+                    (previous, entries) -> host.send(
+                            order.to(),
+                            new Relayed(order.term(), leader, previous, entries, order.commit(), List.of())));
         }
-        if (order.after() >= log.baseIndex()) {
-            send(
-                    order,
-                    log.positionAt(order.after()),
-                    log.entriesAfter(order.after(), order.through(), Long.MAX_VALUE));
-        } else if (order.after() >= storage.archiveStart().index()) {
-            storage.readArchive(order.after(), tuning.relayedBytes(), archived -> {
-                List<Entry> entries = archived.entries().stream()
-                        .filter(entry -> entry.index() <= order.through())
-                        .toList();
-                if (!entries.isEmpty()) {
-                    send(order, archived.previous(), entries);
-                    forward(new Forward(
-                            order.term(), order.to(), entries.getLast().index(), order.through(), order.commit()));
-                }
-            });
-        }
-    }
-
-    private void send(Forward order, Position previous, List<Entry> entries) {
-        host.send(order.to(), new Relayed(order.term(), leader, previous, entries, order.commit(), List.of()));
     }
 }

@@ -3,6 +3,7 @@ package io.twinlog.raft;
 import static io.twinlog.raft.TestGroup.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -167,7 +168,7 @@ class DeliveryTest {
     }
 
     private void propose() {
-        leader.step(() -> leader.raft.propose(payload));
+        leader.step(() -> leader.raft.propose(ByteBuffer.wrap(payload)));
     }
 
     /** Returns the most entries that were uncommitted at once, which is the longest wait in milliseconds. */

@@ -2,6 +2,7 @@ package io.twinlog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -93,7 +94,7 @@ final class TestGroup {
     void propose(TestMember at) {
         at.step(() -> {
             if (at.raft.isLeader()) {
-                at.raft.propose(new byte[] {(byte) random.nextInt(), (byte) random.nextInt()});
+                at.raft.propose(ByteBuffer.wrap(new byte[] {(byte) random.nextInt(), (byte) random.nextInt()}));
             }
         });
     }

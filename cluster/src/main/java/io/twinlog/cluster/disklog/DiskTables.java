@@ -138,15 +138,20 @@ public final class DiskTables {
         return out.toByteArray();
     }
 
+    /** In the disk log, each payload is a whole array. */
+    private static byte @Nullable [] payloadOf(Entry entry) {
+        return entry.payload() == null ? null : entry.payload().array();
+    }
+
     static boolean isEngineCommand(Entry entry) {
-        byte[] payload = entry.payload();
+        byte[] payload = payloadOf(entry);
         return payload != null && payload[0] == ENGINE_COMMAND;
     }
 
     /** The configurations that these entries propose. */
     static List<ClusterConfig> amendmentsIn(List<Entry> entries) {
         return entries.stream()
-                .map(Entry::payload)
+                .map(DiskTables::payloadOf)
                 .filter(payload -> payload != null && isAmendment(payload))
                 .map(DiskTables::readAmendment)
                 .toList();
@@ -180,7 +185,7 @@ public final class DiskTables {
     }
 
     private static Lineage marked(Lineage before, Entry entry) {
-        byte[] payload = entry.payload();
+        byte[] payload = payloadOf(entry);
         if (payload == null || !isAmendment(payload)) {
             return before;
         }
@@ -197,7 +202,7 @@ public final class DiskTables {
     }
 
     List<byte[]> rowsWrittenBy(Entry entry) {
-        byte[] payload = entry.payload();
+        byte[] payload = payloadOf(entry);
         return payload != null && isEngineCommand(entry)
                 ? machine.rowsWrittenBy(Arrays.copyOfRange(payload, 1, payload.length))
                 : List.of();
@@ -232,7 +237,7 @@ public final class DiskTables {
     void apply(List<Entry> entries, boolean flush, Consumer<LogMark> written) {
         WriteBatch effects = new WriteBatch();
         for (Entry entry : entries) {
-            if (entry.index() > entries.getFirst().index() && beginsBatch(entry.payload())) {
+            if (entry.index() > entries.getFirst().index() && beginsBatch(payloadOf(entry))) {
                 break;
             }
             List<Position> ends = withEnd(header.eraEnds(), applied.position(), entry.position());
@@ -284,7 +289,7 @@ public final class DiskTables {
     }
 
     private void apply(Entry entry, WriteBatch effects) {
-        byte[] payload = entry.payload();
+        byte[] payload = payloadOf(entry);
         if (entry.configuration() != null) {
             header = header.with(entry.configuration(), header.config());
         } else if (payload != null && payload[0] == ENGINE_COMMAND) {

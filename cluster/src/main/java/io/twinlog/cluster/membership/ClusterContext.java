@@ -9,8 +9,10 @@ import io.twinlog.cluster.messages.PeerCodec;
 import io.twinlog.cluster.messages.PeerMessage;
 import io.twinlog.ports.Lane;
 import io.twinlog.ports.NodeLog;
+import io.twinlog.ports.PeerNetwork;
 import io.twinlog.ports.Ports;
 import io.twinlog.raft.Member;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -278,10 +280,8 @@ public final class ClusterContext {
 
     public void sendTo(String address, Lane lane, PeerMessage message) {
         if (!address.isEmpty()) {
-            byte[][] parts = PeerCodec.encode(levels.current(), clusterId(), name(), message);
-            for (byte[] part : parts) {
-                sentBytes += part.length;
-            }
+            List<ByteBuffer> parts = PeerCodec.encode(levels.current(), clusterId(), name(), message);
+            sentBytes += PeerNetwork.length(parts);
             ports.network().send(address, lane, parts);
         }
     }

@@ -14,6 +14,7 @@ import io.twinlog.raft.Progress;
 import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftHost;
 import io.twinlog.raft.RaftLog;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -90,9 +91,13 @@ public final class RaftGroup implements RaftHost {
     }
 
     public long propose(byte[] payload) {
+        return propose(ByteBuffer.wrap(payload));
+    }
+
+    public long propose(ByteBuffer payload) {
         flushDue = true;
         long index = raft.propose(payload);
-        control().onProposed(index, payload.length);
+        control().onProposed(index, payload.remaining());
         return index;
     }
 

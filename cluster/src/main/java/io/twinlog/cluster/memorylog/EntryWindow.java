@@ -1,6 +1,9 @@
 package io.twinlog.cluster.memorylog;
 
+import io.twinlog.protocol.ByteSource;
 import io.twinlog.storage.offheap.ByteRing;
+import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,21 +25,24 @@ final class EntryWindow implements AutoCloseable {
         ring.resize(bytes);
     }
 
-    boolean isLarge(byte[] payload) {
-        return payload.length > ring.capacityBytes() / 2;
+    boolean isLarge(ByteBuffer payload) {
+        return payload.remaining() > ring.capacityBytes() / 2;
     }
 
-    void append(long index, byte[] payload, boolean givesCopy) {
+    void append(long index, ByteBuffer payload, boolean givesCopy) {
         boolean goesBeside = givesCopy && isLarge(payload);
         if (beside != null && (goesBeside || !givesCopy)) {
             beside = null;
             droppedBeside = besideIndex;
         }
         if (goesBeside) {
-            beside = payload;
+            // Only a payload that has an array to itself stays as it is.
+            beside = payload.remaining() == payload.array().length
+                    ? payload.array()
+                    : new ByteSource(payload).readRaw(payload.remaining());
             besideIndex = index;
         } else {
-            ring.append(index, payload);
+            ring.append(index, List.of(new ByteSource(payload)));
         }
     }
 

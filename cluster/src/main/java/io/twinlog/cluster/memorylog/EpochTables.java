@@ -12,6 +12,7 @@ import io.twinlog.protocol.MalformedException;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Entry;
 import io.twinlog.raft.Position;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -146,6 +147,10 @@ public final class EpochTables {
         }
     }
 
+    long oldestEntryInUse() {
+        return machine.oldestEntryInUse();
+    }
+
     public byte @Nullable [] payload(long index) {
         return window.get(index);
     }
@@ -170,7 +175,12 @@ public final class EpochTables {
         for (long index = stripe.firstEntryAfter(afterIndex);
                 index <= upToIndex && bytes < maxBytes;
                 index += stripe.count()) {
-            Entry entry = new Entry(index, inForceAt(terms, index), window.get(index), configurations.get(index));
+            byte[] payload = window.get(index);
+            Entry entry = new Entry(
+                    index,
+                    inForceAt(terms, index),
+                    payload == null ? null : ByteBuffer.wrap(payload),
+                    configurations.get(index));
             entries.add(entry);
             bytes += entry.sizeInBytes();
         }

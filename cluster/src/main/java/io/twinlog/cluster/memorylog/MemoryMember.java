@@ -1,30 +1,38 @@
 package io.twinlog.cluster.memorylog;
 
+import io.twinlog.cluster.Logs;
 import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peers;
 import io.twinlog.cluster.membership.RaftGroup;
 import io.twinlog.cluster.messages.Epoch;
+import io.twinlog.cluster.messages.PayloadCopier;
 import io.twinlog.cluster.messages.PeerMessage.Place;
 import io.twinlog.ports.NodeLog;
+import io.twinlog.protocol.ByteSource;
 import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Entry;
 import io.twinlog.raft.Position;
 import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftLog;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /** This process's member of the memory group, for one epoch. */
-public final class MemoryMember {
+public final class MemoryMember implements PayloadCopier {
     private static final Logger LOG = NodeLog.of(MemoryMember.class);
+
+    /** An entry that comes further ahead of the log than this would hold up the ring for long. */
+    private static final int MOST_ENTRIES_AHEAD = 256;
 
     public final RaftGroup group;
     private final ClusterContext context;
     private final Peers peers;
     private final EpochTables tables;
     private final MemoryLog storage;
+    private final PayloadRing payloads;
     private @Nullable MemoryFetch fetch;
     private boolean up;
     private boolean everLed;
@@ -34,6 +42,7 @@ public final class MemoryMember {
         this.context = context;
         this.peers = peers;
         this.tables = tables;
+        this.payloads = new PayloadRing(4 * context.settings.sizes().appendBytes());
         RaftLog log = new RaftLog(Position.START, epoch.voters(), List.of());
         this.storage = new MemoryLog(tables, this::congested);
         this.group = new RaftGroup(context, epoch.number(), context.process, Ballot.NONE, log, storage);
@@ -58,6 +67,17 @@ public final class MemoryMember {
         return fetch;
     }
 
+    public Logs.Proposal propose(ByteBuffer payload) {
+        ByteBuffer copy = copy(group.raft.log().lastIndex() + 1, new ByteSource(payload));
+        return new Logs.Proposal(group.propose(copy), copy);
+    }
+
+    @Override
+    public ByteBuffer copy(long index, ByteSource payload) {
+        boolean isNear = index <= group.raft.log().lastIndex() + MOST_ENTRIES_AHEAD;
+        return (isNear ? payloads : TO_NEW_ARRAY).copy(index, payload);
+    }
+
     /** Returns when it next has work. */
     public long poll() {
         if (storage.releaseAcknowledgement()) {
@@ -74,6 +94,8 @@ public final class MemoryMember {
         if (tables.applied() < log.commitIndex()) {
             // Send the acknowledgement before applying, because the leader's next commit waits for it.
             context.ports.network().flush();
+            // After a flush, no message refers to a payload.
+            payloads.releaseBefore(Math.min(log.baseIndex() + 1, tables.oldestEntryInUse()));
         }
         // A long backlog is applied a batch at a time, so that heartbeats are answered in between.
         for (long bytes = 0; tables.applied() < log.commitIndex() && bytes < batchBytes; ) {

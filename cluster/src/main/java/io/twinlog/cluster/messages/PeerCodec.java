@@ -25,9 +25,11 @@ import io.twinlog.cluster.messages.PeerMessage.WarmUp;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 
 /**
  * The wire format between nodes: the sender's feature level, the cluster's id, the sender's name, a kind, and that kind's
@@ -61,7 +63,7 @@ public final class PeerCodec {
 
     private PeerCodec() {}
 
-    public static byte[][] encode(int level, long clusterId, String from, PeerMessage message) {
+    public static List<ByteBuffer> encode(int level, long clusterId, String from, PeerMessage message) {
         PartsWriter parts = new PartsWriter();
         ByteSink out = parts.sink().writeByte(level).writeLong(clusterId).writeString(from);
         switch (message) {
@@ -177,15 +179,23 @@ public final class PeerCodec {
         return decode(new ByteSource(bytes), highestLevel);
     }
 
-    /** The message shares no array with the source. */
     public static Envelope decode(ByteSource in, int highestLevel) {
+        return decode(in, highestLevel, _ -> PayloadCopier.TO_NEW_ARRAY);
+    }
+
+    /**
+     * The message shares no array with the source.
+     *
+     * @param copiers by the epoch of a Raft group, for the entries that it is sent
+     */
+    public static Envelope decode(ByteSource in, int highestLevel, LongFunction<PayloadCopier> copiers) {
         int level = in.readByte();
         if (level > highestLevel) {
             throw new MalformedException(
                     "it is of feature level " + level + ", and this node follows only up to " + highestLevel);
         }
         try {
-            return new Envelope(level, in.readLong(), Seat.checkedName(in.readString()), readMessage(in));
+            return new Envelope(level, in.readLong(), Seat.checkedName(in.readString()), readMessage(in, copiers));
         } catch (IllegalArgumentException badSeat) {
             throw new MalformedException(String.valueOf(badSeat.getMessage()));
         }
@@ -196,10 +206,14 @@ public final class PeerCodec {
         return bytes.length == 0 ? 0 : Byte.toUnsignedInt(bytes[0]);
     }
 
-    private static PeerMessage readMessage(ByteSource in) {
+    private static PeerMessage readMessage(ByteSource in, LongFunction<PayloadCopier> copiers) {
         int kind = in.readByte();
         return switch (kind) {
-            case CONSENSUS -> new Consensus(in.readVarLong(), in.readLong(), in.readLong(), RaftCodec.readMessage(in));
+            case CONSENSUS -> {
+                long epoch = in.readVarLong();
+                yield new Consensus(
+                        epoch, in.readLong(), in.readLong(), RaftCodec.readMessage(in, copiers.apply(epoch)));
+            }
             case BEACON ->
                 new Beacon(
                         readAddress(in),

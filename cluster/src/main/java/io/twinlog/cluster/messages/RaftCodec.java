@@ -10,6 +10,7 @@ import io.twinlog.raft.Member;
 import io.twinlog.raft.Message;
 import io.twinlog.raft.Position;
 import io.twinlog.raft.Route;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Encodes Raft's types, for the wire and for the disk. */
@@ -68,7 +69,7 @@ public final class RaftCodec {
         }
     }
 
-    static Message readMessage(ByteSource in) {
+    static Message readMessage(ByteSource in, PayloadCopier copier) {
         long term = in.readVarLong();
         int kind = in.readByte();
         return switch (kind) {
@@ -79,7 +80,7 @@ public final class RaftCodec {
             case APPEND -> {
                 int attempt = in.readVarInt();
                 long commit = in.readVarLong();
-                yield new Message.Append(term, attempt, readPosition(in), in.readList(RaftCodec::readEntry), commit);
+                yield new Message.Append(term, attempt, readPosition(in), readEntries(in, copier), commit);
             }
             case COMMIT -> new Message.Commit(term, in.readVarLong());
             case ACCEPTED -> new Message.Accepted(term, in.readVarLong(), in.readVarLong());
@@ -91,8 +92,7 @@ public final class RaftCodec {
                 Member leader = readMember(in);
                 long commit = in.readVarLong();
                 List<Route> onward = readRoutes(in, 1);
-                yield new Message.Relayed(
-                        term, leader, readPosition(in), in.readList(RaftCodec::readEntry), commit, onward);
+                yield new Message.Relayed(term, leader, readPosition(in), readEntries(in, copier), commit, onward);
             }
             case FORWARD ->
                 new Message.Forward(term, readMember(in), in.readVarLong(), in.readVarLong(), in.readVarLong());
@@ -117,17 +117,17 @@ public final class RaftCodec {
         parts.sink().writeVarLong(entries.size());
         for (Entry entry : entries) {
             writeHeader(entry, parts.sink());
-            parts.writeOptionalBytes(entry.payload());
+            parts.writeOptionalBuffer(entry.payload());
         }
     }
 
     public static byte[] encode(Entry entry) {
         ByteSink out = new ByteSink();
         writeHeader(entry, out);
-        byte[] payload = entry.payload();
+        ByteBuffer payload = entry.payload();
         return payload == null
                 ? out.writeOptionalBytes(null).toByteArray()
-                : out.writeVarLong(payload.length + 1L).toByteArrayWith(payload);
+                : out.writeVarLong(payload.remaining() + 1L).toByteArrayWith(payload);
     }
 
     private static void writeHeader(Entry entry, ByteSink out) {
@@ -135,11 +135,20 @@ public final class RaftCodec {
         Optionals.write(entry.configuration(), RaftCodec::write, out);
     }
 
+    private static List<Entry> readEntries(ByteSource in, PayloadCopier copier) {
+        return in.readList(source -> readEntry(source, copier));
+    }
+
     public static Entry readEntry(ByteSource in) {
+        return readEntry(in, PayloadCopier.TO_NEW_ARRAY);
+    }
+
+    private static Entry readEntry(ByteSource in, PayloadCopier copier) {
         long index = in.readVarLong();
         long term = in.readVarLong();
         Configuration configuration = Optionals.read(in, RaftCodec::readConfiguration);
-        return new Entry(index, term, in.readOptionalBytes(), configuration);
+        int length = in.readVarInt() - 1;
+        return new Entry(index, term, length < 0 ? null : copier.copy(index, in.readSlice(length)), configuration);
     }
 
     static void write(Member member, ByteSink out) {

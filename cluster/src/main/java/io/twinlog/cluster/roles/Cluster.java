@@ -15,8 +15,10 @@ import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.RaftGroup;
 import io.twinlog.cluster.memorylog.EpochTables;
+import io.twinlog.cluster.memorylog.MemoryMember;
 import io.twinlog.cluster.memorylog.MemorySource;
 import io.twinlog.cluster.messages.NodeReport;
+import io.twinlog.cluster.messages.PayloadCopier;
 import io.twinlog.cluster.messages.PeerCodec;
 import io.twinlog.cluster.messages.PeerMessage;
 import io.twinlog.cluster.messages.PeerMessage.Beacon;
@@ -36,6 +38,7 @@ import io.twinlog.ports.Ports;
 import io.twinlog.ports.Store;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -327,8 +330,8 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     }
 
     @Override
-    public long proposeMemory(byte[] entry) {
-        return Objects.requireNonNull(leading().members.memoryGroup()).propose(entry);
+    public Proposal proposeMemory(ByteBuffer entry) {
+        return Objects.requireNonNull(leading().members.memory()).propose(entry);
     }
 
     @Override
@@ -438,10 +441,15 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         }
     }
 
+    private PayloadCopier copierOf(long epoch) {
+        MemoryMember member = participant instanceof SeatedNode node ? node.members.memory() : null;
+        return member != null && epoch == tables.epoch() ? member : PayloadCopier.TO_NEW_ARRAY;
+    }
+
     private void receive(byte[] bytes, int length) {
         PeerCodec.Envelope envelope;
         try {
-            envelope = PeerCodec.decode(new ByteSource(bytes, 0, length), context.levels.highest());
+            envelope = PeerCodec.decode(new ByteSource(bytes, 0, length), context.levels.highest(), this::copierOf);
             if (!admits(envelope) || !context.levels.admits(envelope)) {
                 return;
             }

@@ -15,8 +15,8 @@ import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.Lane;
 import io.twinlog.ports.PeerNetwork;
 import io.twinlog.ports.Ports;
-import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -92,10 +92,8 @@ class ProbesTest {
         }
 
         @Override
-        public void send(String address, Lane lane, byte[]... parts) {
-            ByteSink bytes = new ByteSink(64);
-            List.of(parts).forEach(bytes::writeRaw);
-            replies.add((ProbeReply) PeerCodec.decode(new ByteSource(bytes.toByteArray()), FeatureLevel.HIGHEST)
+        public void send(String address, Lane lane, List<ByteBuffer> parts) {
+            replies.add((ProbeReply) PeerCodec.decode(new ByteSource(PeerNetwork.join(parts)), FeatureLevel.HIGHEST)
                     .message());
         }
 

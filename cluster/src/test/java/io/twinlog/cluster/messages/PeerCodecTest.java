@@ -29,6 +29,7 @@ import io.twinlog.raft.Member;
 import io.twinlog.raft.Message;
 import io.twinlog.raft.Position;
 import io.twinlog.raft.Route;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -54,14 +55,15 @@ class PeerCodecTest {
     private static final List<Entry> ENTRIES = List.of(
             new Entry(1, 2, null, null),
             new Entry(2, 2, null, JOINT),
-            new Entry(3, 2, new byte[0], null),
-            new Entry(4, 3, new byte[3000], null));
+            new Entry(3, 2, ByteBuffer.allocate(0), null),
+            new Entry(4, 3, ByteBuffer.allocate(3000), null));
 
     @Test
     void everyMessageSurvivesTheWire() {
         for (PeerMessage message : messages()) {
             assertThat(PeerCodec.decode(encode(message), LEVEL))
                     .usingRecursiveComparison()
+                    .withEqualsForType(ByteBuffer::equals, ByteBuffer.class)
                     .isEqualTo(new PeerCodec.Envelope(LEVEL, 11, "n2", message));
         }
     }
@@ -108,7 +110,7 @@ class PeerCodecTest {
 
     private static byte[] encode(PeerMessage message) {
         ByteSink joined = new ByteSink();
-        Arrays.stream(PeerCodec.encode(LEVEL, 11, "n2", message)).forEach(joined::writeRaw);
+        PeerCodec.encode(LEVEL, 11, "n2", message).forEach(joined::writeBuffer);
         return joined.toByteArray();
     }
 

@@ -7,6 +7,7 @@ import io.twinlog.transactions.execute.MemoryQuota;
 import io.twinlog.transactions.locks.LockTable;
 import io.twinlog.transactions.state.MemoryEntry;
 import io.twinlog.transactions.state.TableRef;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -16,7 +17,7 @@ public final class LockManager {
 
     /** Told of a committed entry before its answers go. */
     public interface CommitListener {
-        void onCommitted(long index, byte[] entry, byte[] undo, int undoLength);
+        void onCommitted(long index, ByteBuffer entry, byte[] undo, int undoLength);
     }
 
     private final EngineContext context;
@@ -124,6 +125,11 @@ public final class LockManager {
     /** No lease ends by rows that may be wrong. */
     private boolean tendsLeases() {
         return !context.memory().tables().quarantine().withholds(TableRef.LEASES);
+    }
+
+    /** It needs the entries from this one on to undo them. */
+    public long oldestUncommittedIndex() {
+        return sequencer.oldestUncommittedIndex();
     }
 
     public void onCommitted(long index, CommitListener listener) {

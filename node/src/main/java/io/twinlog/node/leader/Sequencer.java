@@ -1,6 +1,7 @@
 package io.twinlog.node.leader;
 
 import io.twinlog.cluster.LogFlow;
+import io.twinlog.cluster.Logs;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Failure;
@@ -23,6 +24,7 @@ import io.twinlog.transactions.state.MemoryEntry;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.RequestVersions;
 import io.twinlog.transactions.state.Writes;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -44,9 +46,9 @@ final class Sequencer {
     private static final int CALLERS_FOR_A_BEAT = 8;
 
     /** An entry that was proposed, with the rows that it replaced and the state after it. */
-    private record Proposed(long index, byte[] entry, ByteSink undo, LogWatermark after, HeldAnswers answers) {
+    private record Proposed(long index, ByteBuffer entry, ByteSink undo, LogWatermark after, HeldAnswers answers) {
         long bytes() {
-            return entry.length + undo.size() + answers.resultBytes();
+            return entry.remaining() + undo.size() + answers.resultBytes();
         }
     }
 
@@ -283,8 +285,8 @@ final class Sequencer {
         flow.noteAnswers(open.count());
         pacer.onProposed(open.count(), open.count(), context.clock().nowNanos());
         urgent = false;
-        byte[] bytes = entry.toByteArray();
-        proposed.add(new Proposed(context.logs().proposeMemory(bytes), bytes, undo, memory.tail(), open));
+        Logs.Proposal proposal = context.logs().proposeMemory(entry.asBuffer());
+        proposed.add(new Proposed(proposal.index(), proposal.entry(), undo, memory.tail(), open));
         proposedBytes += proposed.getLast().bytes();
         if (tail.takeBacklog()) {
             flow.noteBacklog();
@@ -300,6 +302,10 @@ final class Sequencer {
         direct.writeTo(entry, undo);
         MemoryEntry.begin(entry, registration, memory.position());
         emptySize = entry.size();
+    }
+
+    long oldestUncommittedIndex() {
+        return proposed.isEmpty() ? Long.MAX_VALUE : proposed.getFirst().index;
     }
 
     /** The entry at this index is committed. It must be the oldest that was proposed. */
@@ -324,7 +330,7 @@ final class Sequencer {
     void rollBack() {
         Safepoint.Stopped stopped = context.safepoint().stopWorkers();
         context.safepoint().whenStopped(() -> {});
-        memory.undo(stopped, entry.toByteArray(), undo.toByteArray());
+        memory.undo(stopped, entry.asBuffer(), undo.toByteArray());
         proposed.reversed()
                 .forEach(uncommitted -> memory.undo(stopped, uncommitted.entry, uncommitted.undo.toByteArray()));
         proposed.forEach(uncommitted -> uncommitted.answers.abandon());

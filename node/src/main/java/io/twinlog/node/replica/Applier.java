@@ -14,6 +14,7 @@ import io.twinlog.transactions.state.MemoryCopy;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.MemoryTables;
 import io.twinlog.transactions.state.OldRows;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -95,7 +96,7 @@ final class Applier implements ApplyBacklog.Listener, AutoCloseable {
         return !copying && memory().registration() != 0;
     }
 
-    void apply(long index, byte[] entry, Role role) {
+    void apply(long index, ByteBuffer entry, Role role) {
         appliedIndex = index;
         if (role instanceof Role.Leading leading) {
             // This node made the entry, so its tables hold the rows already.
@@ -108,7 +109,7 @@ final class Applier implements ApplyBacklog.Listener, AutoCloseable {
         }
     }
 
-    private void onCommitted(long index, byte[] entry, byte[] oldRows, int oldRowsLength) {
+    private void onCommitted(long index, ByteBuffer entry, byte[] oldRows, int oldRowsLength) {
         onApplied(
                 index,
                 entry,
@@ -117,7 +118,7 @@ final class Applier implements ApplyBacklog.Listener, AutoCloseable {
     }
 
     @Override
-    public void onApplied(long index, byte[] entry, OldRows oldRows, long lastPosition) {
+    public void onApplied(long index, ByteBuffer entry, OldRows oldRows, long lastPosition) {
         if (!copying) {
             announceSchema();
             watches.onApplied(index, entry, oldRows, lastPosition);

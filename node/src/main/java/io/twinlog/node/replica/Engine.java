@@ -35,6 +35,7 @@ import io.twinlog.transactions.diskrows.FetchResult;
 import io.twinlog.transactions.diskrows.Fetcher;
 import io.twinlog.transactions.state.DiskState;
 import io.twinlog.transactions.state.MemoryState;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -298,8 +299,15 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
     }
 
     @Override
-    public void apply(long index, byte[] entry) {
+    public void apply(long index, ByteBuffer entry) {
         applier.apply(index, entry, roles.current());
+    }
+
+    @Override
+    public long oldestEntryInUse() {
+        return roles.last() instanceof Role.Leading leading
+                ? leading.manager().oldestUncommittedIndex()
+                : applier.backlog().oldestIndex();
     }
 
     @Override

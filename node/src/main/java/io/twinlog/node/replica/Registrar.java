@@ -69,7 +69,7 @@ final class Registrar {
             ByteSink entry = new ByteSink();
             MemoryEntry.begin(entry, registration, 0);
             MemoryEntry.register(entry, logs.name(), disk.settledThrough(), disk.schema());
-            memoryIndex = logs.proposeMemory(entry.toByteArray());
+            memoryIndex = logs.proposeMemory(entry.asBuffer()).index();
         }
         return memoryIndex != 0 && appliedMemoryIndex >= memoryIndex ? registration : 0;
     }

@@ -6,6 +6,7 @@ import io.twinlog.transactions.admission.ClientConnection;
 import io.twinlog.transactions.state.MemoryEntry;
 import io.twinlog.transactions.state.OldRows;
 import io.twinlog.transactions.state.PastTables;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -83,9 +84,9 @@ final class CatchUp {
         sets.computeIfAbsent(key, _ -> LinkedHashSet.newLinkedHashSet(1)).add(watch);
     }
 
-    void onApplied(byte[] entry, OldRows oldRows) {
+    void onApplied(ByteBuffer entry, OldRows oldRows) {
         if (hasWork()) {
-            appliedBytes += RECORD_BYTES + entry.length + oldRows.bytes();
+            appliedBytes += RECORD_BYTES + entry.remaining() + oldRows.bytes();
         }
     }
 
@@ -171,7 +172,7 @@ final class CatchUp {
             }
             position = before;
             takeAlong(before, record.lastPosition());
-            cursor.read(record.entry(), () -> oldRows(number), record.lastPosition());
+            cursor.read(ByteBuffer.wrap(record.entry()), () -> oldRows(number), record.lastPosition());
             position = record.lastPosition();
         }
 

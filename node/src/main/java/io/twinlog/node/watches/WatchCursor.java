@@ -3,6 +3,7 @@ package io.twinlog.node.watches;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Storage;
 import io.twinlog.transactions.state.OldRows;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,7 +68,7 @@ final class WatchCursor {
         watch.cursor = null;
     }
 
-    void read(byte[] entry, Supplier<OldRows> oldRows, long lastPosition) {
+    void read(ByteBuffer entry, Supplier<OldRows> oldRows, long lastPosition) {
         WatchIndex.News news = audience.read(entry, oldRows);
         news.invalidated().forEach(this::endInvalidated);
         // A batch has one set of column names, so it does not span a change of the schema.

@@ -103,7 +103,7 @@ final class WatchIndex {
     }
 
     /** @param oldRows is asked only if a watched row of a memory table has changed */
-    News read(byte[] entry, Supplier<OldRows> oldRows) {
+    News read(ByteBuffer entry, Supplier<OldRows> oldRows) {
         News news = new News(new LinkedHashMap<>(), new ArrayList<>(), new LinkedHashMap<>());
         Decoder decoder = new Decoder(oldRows);
         for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {

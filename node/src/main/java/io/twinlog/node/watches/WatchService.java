@@ -18,6 +18,7 @@ import io.twinlog.transactions.admission.ClientConnection;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.OldRows;
 import io.twinlog.transactions.state.PastTables;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -169,7 +170,7 @@ public final class WatchService implements AutoCloseable {
     }
 
     /** Takes a committed entry, and the rows that it replaced. */
-    public void onApplied(long logIndex, byte[] entry, OldRows oldRows, long lastPosition) {
+    public void onApplied(long logIndex, ByteBuffer entry, OldRows oldRows, long lastPosition) {
         if (lastPosition == applied.position()) {
             return;
         }

@@ -92,9 +92,15 @@ final class RandomMessages {
             case 3 -> new Reply.Detached(number(), text(), text());
             case 4 ->
                 random.nextBoolean()
-                        ? new Reply.SchemaChanged(new Schema(number(), Math.max(1, count()), some(this::table), identities()))
+                        ? new Reply.SchemaChanged(
+                                new Schema(number(), Math.max(1, count()), some(this::table), identities()))
                         : new Reply.SchemaEdited(new SchemaEdit(
-                                number(), number(), Math.max(1, count()), some(this::count), some(this::table), identities()));
+                                number(),
+                                number(),
+                                Math.max(1, count()),
+                                some(this::count),
+                                some(this::table),
+                                identities()));
             case 5 -> new Reply.Done(number(), number(), number(), bytes());
             case 6 -> new Reply.Failed(number(), number(), one(ErrorCode.values()), text());
             case 7 ->

@@ -3,7 +3,8 @@ package io.twinlog.server.transport;
 import io.netty.channel.EventLoop;
 import io.twinlog.ports.Lane;
 import io.twinlog.ports.PeerNetwork;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -26,9 +27,10 @@ final class PeerLink {
     private final String address;
     private final Lane lane;
     private final long id = ThreadLocalRandom.current().nextLong();
+    private final PeerFrameEncoder encoder;
     private final PeerWriter writer;
 
-    private List<byte[][]> queue = new ArrayList<>();
+    private final ArrayDeque<List<ByteBuffer>> queue = new ArrayDeque<>();
     private long queuedBytes;
     private @Nullable OutgoingPeer connection;
     private boolean dialing;
@@ -38,35 +40,43 @@ final class PeerLink {
 
     private long redialMillis = REDIAL_MILLIS;
 
-    PeerLink(Shared shared, String address, Lane lane, PeerWriter writer) {
+    PeerLink(Shared shared, String address, Lane lane, PeerFrameEncoder encoder, PeerWriter writer) {
         this.shared = shared;
         this.address = address;
+        this.encoder = encoder;
         this.writer = writer;
         this.lane = lane;
     }
 
     /** Returns true if the message is the first in the queue, so that the link now needs a flush. */
-    boolean add(byte[][] message) {
+    boolean add(List<ByteBuffer> message) {
         long backlog = queuedBytes + (connection == null ? 0 : connection.unsentBytes());
         if (backlog >= (lane == Lane.CONTROL ? CONTROL_QUEUE_BYTES : QUEUE_BYTES)) {
             return false;
         }
-        queue.add(message);
-        queuedBytes += PeerWriter.length(message);
+        // With no connection, the message may still be here when its sender reuses the parts.
+        queue.add(connection == null ? message.stream().map(PeerLink::lasting).toList() : message);
+        queuedBytes += PeerNetwork.length(message);
         return queue.size() == 1;
+    }
+
+    private static ByteBuffer lasting(ByteBuffer part) {
+        return part.remaining() > PeerNetwork.COPIED_PART_BYTES
+                ? part
+                : ByteBuffer.wrap(PeerNetwork.join(List.of(part)));
     }
 
     void flush() {
         if (connection == null) {
             connect();
         } else if (!queue.isEmpty()) {
-            writer.add(connection, queue, queuedBytes);
+            writer.add(connection, encoder.encode(queue), queuedBytes);
             clearQueue();
         }
     }
 
     private void clearQueue() {
-        queue = new ArrayList<>();
+        queue.clear();
         queuedBytes = 0;
     }
 

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.Twinlog;
 import io.twinlog.cluster.roles.Cluster;
 import io.twinlog.ports.Lane;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -52,7 +53,7 @@ class UnknownKindsTest {
             SimulatedNode leader = cluster.awaitLeader();
             Cluster logs = leader.node().cluster();
             long before = logs.lastMemoryIndex();
-            leader.life().task().deliver(() -> logs.proposeMemory(UNKNOWN));
+            leader.life().task().deliver(() -> logs.proposeMemory(ByteBuffer.wrap(UNKNOWN)));
             cluster.world().runUntil(() -> logs.lastMemoryIndex() > before, SECOND);
             // It stands for a later release, so it must not meet the entry itself.
             leader.pause();

@@ -4,6 +4,7 @@ import io.twinlog.ports.Clock;
 import io.twinlog.ports.Threads;
 import io.twinlog.protocol.Schema;
 import io.twinlog.transactions.commit.Safepoint;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +27,8 @@ public final class ApplyBacklog {
 
     /** Is told at a round's end, at a safepoint. */
     public interface Listener {
-        void onApplied(long index, byte[] entry, OldRows oldRows, long lastPosition);
+        /** The entry and the old rows are good only during the call. */
+        void onApplied(long index, ByteBuffer entry, OldRows oldRows, long lastPosition);
 
         /** The tables stand exactly at the mark. */
         void onMark(byte[] mark);
@@ -67,7 +69,7 @@ public final class ApplyBacklog {
      * An entry that registers a lock manager or changes the schema has been applied when this returns, as have all
      * before it.
      */
-    public void add(long index, byte[] entry) {
+    public void add(long index, ByteBuffer entry) {
         MemoryEntry record = new MemoryEntry(entry);
         if (record.registration() != memory.registration()) {
             if (record.registration() > memory.registration() && record.next()) {
@@ -80,7 +82,7 @@ public final class ApplyBacklog {
         if (record.position() != position) {
             throw new IllegalStateException("an entry follows position " + record.position() + ", not " + position);
         }
-        int source = round.addSource(entry);
+        int source = round.addSource(entry.array(), entry.remaining());
         int firstImage = round.images.count();
         boolean changesSchema = read(record, round);
         position = record.position();
@@ -88,6 +90,16 @@ public final class ApplyBacklog {
         if (changesSchema) {
             finishAll();
         }
+    }
+
+    /** The index of the first entry that it has yet to apply, or {@link Long#MAX_VALUE}. */
+    public long oldestIndex() {
+        for (ApplyRound round : rounds) {
+            if (!round.entries.isEmpty()) {
+                return round.entries.getFirst().index();
+            }
+        }
+        return Long.MAX_VALUE;
     }
 
     /** Returns whether the entry changes the schema. Outcomes are taken at once, since only the loop looks at them. */
@@ -119,7 +131,7 @@ public final class ApplyBacklog {
     /** Adds the rows of a copy's part, which take their turn among the entries. */
     void addRows(Writes rows) {
         ApplyRound round = openRound();
-        round.addSource(rows.array());
+        round.addSource(rows.array(), rows.array().length);
         rows.addTo(round.images);
         round.hasCopiedRows = true;
         // A pass can bring many parts, and the appliers must not stand idle until its end.

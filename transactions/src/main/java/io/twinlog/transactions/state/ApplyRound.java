@@ -1,5 +1,6 @@
 package io.twinlog.transactions.state;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ final class ApplyRound {
     private static final long MOST_OLD_BYTES = 8 << 20;
 
     /** @param source its number among the sources of the round's images */
-    record Entry(long index, byte[] bytes, long lastPosition, int source, int firstImage, int endImage) {}
+    record Entry(long index, ByteBuffer bytes, long lastPosition, int source, int firstImage, int endImage) {}
 
     record Publish(long position, long diskIndex, @Nullable SchemaChange schemaChange, Writes writes) {}
 
@@ -35,8 +36,8 @@ final class ApplyRound {
         this.sinceNanos = sinceNanos;
     }
 
-    int addSource(byte[] array) {
-        bytes += array.length;
+    int addSource(byte[] array, int usedBytes) {
+        bytes += usedBytes;
         return images.addSource(array);
     }
 

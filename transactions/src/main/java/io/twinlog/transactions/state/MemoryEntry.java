@@ -5,6 +5,7 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Schema;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,10 @@ public final class MemoryEntry {
     private int payloadLength;
 
     public MemoryEntry(byte[] entry) {
+        this(ByteBuffer.wrap(entry));
+    }
+
+    public MemoryEntry(ByteBuffer entry) {
         in = new ByteSource(entry);
         int format = in.readByte();
         if (format != FORMAT) {

@@ -6,6 +6,7 @@ import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.commit.Safepoint;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -197,7 +198,7 @@ public final class MemoryState {
     }
 
     /** An entry whose rows the lock manager has already written is now committed. */
-    public void commitOwn(byte[] entry, LogWatermark after) {
+    public void commitOwn(ByteBuffer entry, LogWatermark after) {
         for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {
             outcomes.apply(record);
         }
@@ -217,7 +218,7 @@ public final class MemoryState {
     }
 
     /** Takes out the rows of an entry that was never committed here. The last such entry goes first. */
-    public void undo(Safepoint.Stopped stopped, byte[] entry, byte[] undo) {
+    public void undo(Safepoint.Stopped stopped, ByteBuffer entry, byte[] undo) {
         List<Writes> transactions = new ArrayList<>();
         for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {
             transactions.add(record.writes());

@@ -213,7 +213,10 @@ class ApplyBacklogTest {
         }
 
         void take(byte[] entry, boolean endsPass) {
-            backlog.add(++index, entry);
+            // As in the log, the entry lies among other bytes.
+            byte[] around =
+                    new ByteSink().writeInt(-1).writeRaw(entry).writeInt(-1).toByteArray();
+            backlog.add(++index, ByteBuffer.wrap(around, Integer.BYTES, entry.length));
             if (endsPass) {
                 backlog.poll(startNanos, true);
             }
@@ -233,7 +236,7 @@ class ApplyBacklogTest {
         }
 
         @Override
-        public void onApplied(long logIndex, byte[] entry, OldRows oldRows, long lastPosition) {
+        public void onApplied(long logIndex, ByteBuffer entry, OldRows oldRows, long lastPosition) {
             mostShares = Math.max(mostShares, oldRows.shares().size());
             largestOldRowsArray =
                     Math.max(largestOldRowsArray, oldRows.shares().getFirst().array().length);

@@ -2,7 +2,7 @@ package io.twinlog.simulation.world;
 
 import io.twinlog.ports.Lane;
 import io.twinlog.ports.PeerNetwork;
-import io.twinlog.protocol.ByteSink;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -85,24 +85,12 @@ public final class PeerPort implements PeerNetwork {
     }
 
     @Override
-    public void send(String address, Lane lane, byte[]... parts) {
+    public void send(String address, Lane lane, List<ByteBuffer> parts) {
         springTrap(lane);
         Host target = network.host(address);
         if (target != null && task.alive() && !blocked[lane.ordinal()]) {
-            links.computeIfAbsent(address, unused -> new Link(address, target)).send(lane, join(parts));
+            links.computeIfAbsent(address, unused -> new Link(address, target)).send(lane, PeerNetwork.join(parts));
         }
-    }
-
-    private static byte[] join(byte[][] parts) {
-        int length = 0;
-        for (byte[] part : parts) {
-            length += part.length;
-        }
-        ByteSink message = new ByteSink(length);
-        for (byte[] part : parts) {
-            message.writeRaw(part);
-        }
-        return message.toByteArray();
     }
 
     @Override

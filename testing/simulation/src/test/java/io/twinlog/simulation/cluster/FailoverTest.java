@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.ports.Coverage;
 import io.twinlog.ports.Lane;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -67,7 +68,7 @@ class FailoverTest {
     void leadersThatCannotHearEachOtherMeetOnABridge() {
         all.quiet = true;
         leader.port.setBlocked(Lane.MEMORY_LOG, true);
-        leader.task.deliver(() -> leader.cluster.proposeMemory(new byte[1]));
+        leader.task.deliver(() -> leader.cluster.proposeMemory(ByteBuffer.allocate(1)));
         all.await(
                 "another memory leader",
                 () -> memoryLeaderOf(followers.getLast())
@@ -133,7 +134,7 @@ class FailoverTest {
     void entriesStuckOnASlowLinkDeposeNobody() {
         long leadership = leader.cluster.leadership();
         leader.port.setBlocked(Lane.MEMORY_LOG, true);
-        leader.task.deliver(() -> leader.cluster.proposeMemory(new byte[4000]));
+        leader.task.deliver(() -> leader.cluster.proposeMemory(ByteBuffer.allocate(4000)));
         all.world.runFor(2 * SECOND);
         leader.port.setBlocked(Lane.MEMORY_LOG, false);
         all.awaitCommits();

@@ -5,6 +5,7 @@ import io.twinlog.cluster.MemoryMachine.CopyPart;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.HistoryId;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -36,7 +37,13 @@ final class ToyMemory implements MemoryMachine {
     }
 
     @Override
-    public void apply(long index, byte[] entry) {
+    public long oldestEntryInUse() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public void apply(long index, ByteBuffer payload) {
+        byte[] entry = new ByteSource(payload).readRaw(payload.remaining());
         int cell = Math.floorMod(entry[0], cells.length);
         cells[cell] = cells[cell] * 31 + Arrays.hashCode(entry) + index;
         applied = index;

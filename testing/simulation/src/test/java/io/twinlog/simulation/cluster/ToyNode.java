@@ -12,6 +12,7 @@ import io.twinlog.simulation.world.DiskStore;
 import io.twinlog.simulation.world.Host;
 import io.twinlog.simulation.world.PeerPort;
 import io.twinlog.simulation.world.Task;
+import java.nio.ByteBuffer;
 
 /** A host that runs the cluster layer under toy machines, and proposes to both logs whenever it leads them. */
 final class ToyNode {
@@ -105,7 +106,7 @@ final class ToyNode {
             proposeAt = task.nowNanos() + 20 * MILLISECOND;
             byte[] payload = new byte[1 + all.world.dice().nextInt(200)];
             all.world.dice().nextBytes(payload);
-            cluster.proposeMemory(payload);
+            cluster.proposeMemory(ByteBuffer.wrap(payload));
             if (payload[0] % 2 == 0) {
                 cluster.proposeDisk(payload);
             }
