@@ -9,6 +9,7 @@ import io.twinlog.protocol.Command.Ending;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.program.Step;
 import java.util.ArrayList;
@@ -64,6 +65,7 @@ final class Attempt {
     private volatile boolean wantsLocks;
     private @Nullable LockedTrips locked;
     private @Nullable Result currentRead;
+    private ReadAhead.@Nullable Trip lastTrip;
     private Mode next;
 
     /** For its transaction's first hot row. It takes no second, so it never waits for one while it holds locks. */
@@ -158,30 +160,74 @@ final class Attempt {
         int row = HotRows.hash(read, unchecked.size() + Math.min(writeCount, 1));
         if (read.statement().mayWrite()) {
             return underLocks(Ending.CONTINUE, piece);
-        } else if (isHot(row) && canWait(reads)) {
-            return turn != null ? readHotRow(writes, read) : awaitTurn(row, writes, read);
         }
-        // A client's only caller starts with a current read, since it has probably just written. That read costs a
-        // round
-        // of the log, and makes the node catch up, so later ones can be stale.
+        Result ahead = takeReadAhead(read);
+        if (isHot(row) && canWait(reads)) {
+            return turn != null ? readHotRow(writes, read) : awaitTurn(row, writes, read);
+        } else if (ahead != null) {
+            onRead(writes, read, ahead);
+            return answered(ahead);
+        }
+        // A client's only caller starts with a current read, since it has probably just written.
+        // That read costs a round of the log, and makes the node catch up, so later ones can be stale.
         boolean stale = hasAskedNode
                 || (mode == Mode.STALE
                         && client.concurrency.hasManyCallers(client.transactions.count(), client.timing.now()));
         hasAskedNode = true;
-        CompletableFuture<Result> answer = calls.promise();
-        Command command = new Command.Read(read.statement().inline(), read.arguments(), stale);
-        client.transactions.onTripBegun(ticket);
-        calls.readForCheck(command, read.statement(), terms, (result, error) -> {
-            client.transactions.onTripEnded(ticket);
-            if (result != null) {
-                currentRead = stale ? null : result;
-                onRead(writes, read, result);
-                answer.complete(result);
-            } else if (isOutOfTimeOrRoom(Objects.requireNonNull(error))) {
+        return new UnlockedRead(piece, writes, read, stale).send(new ReadAhead.Trip(read, table -> true));
+    }
+
+    private @Nullable Result takeReadAhead(Piece next) {
+        ReadAhead.Trip before = lastTrip;
+        lastTrip = null;
+        return before == null ? null : before.onNext(next, client.timing);
+    }
+
+    private final class UnlockedRead {
+        private final CompletableFuture<Result> answer = calls.promise();
+        private final Piece whole;
+        private final List<Step> writes;
+        private final Piece read;
+        private final boolean stale;
+
+        UnlockedRead(Piece whole, List<Step> writes, Piece read, boolean stale) {
+            this.whole = whole;
+            this.writes = writes;
+            this.read = read;
+            this.stale = stale;
+        }
+
+        CompletableFuture<Result> send(ReadAhead.Trip trip) {
+            Piece sent = trip.toSend();
+            Command command = new Command.Read(sent.statement().inline(), sent.arguments(), stale);
+            client.transactions.onTripBegun(ticket);
+            calls.readForCheck(command, sent.statement(), trip.readsAhead() ? halfOfTheTime() : terms, (result, error) -> {
+                client.transactions.onTripEnded(ticket);
+                if (result != null) {
+                    currentRead = stale ? null : result;
+                    answer.complete(onAnswer(trip, writes, read, result));
+                } else {
+                    onFailure(trip, Objects.requireNonNull(error));
+                }
+            });
+            return answer;
+        }
+
+        /** A row that the function may not want could wait for a disk that hangs. */
+        private Call.Terms halfOfTheTime() {
+            long half = (terms.deadline() - client.timing.now()) / 2;
+            return new Call.Terms(terms.deadline() - half, terms.timeout() / 2, terms.epoch(), null, terms.wanted());
+        }
+
+        private void onFailure(ReadAhead.Trip trip, TwinlogException error) {
+            if (trip.readsAhead()) {
+                trip.onFailure();
+                var unused = send(new ReadAhead.Trip(read, table -> false));
+            } else if (isOutOfTimeOrRoom(error)) {
                 answer.completeExceptionally(Promise.wrap(error));
             } else {
                 // The node may be behind, so only the lock manager's error counts.
-                var unused = underLocks(Ending.CONTINUE, piece).whenComplete((second, failure) -> {
+                var unused = underLocks(Ending.CONTINUE, whole).whenComplete((second, failure) -> {
                     if (failure == null) {
                         answer.complete(second);
                     } else {
@@ -189,8 +235,14 @@ final class Attempt {
                     }
                 });
             }
-        });
-        return answer;
+        }
+    }
+
+    private Result onAnswer(ReadAhead.Trip trip, List<Step> writes, Piece read, Result whole) {
+        Result asked = trip.onAnswer(whole, client.timing.now());
+        lastTrip = trip;
+        onRead(writes, read, asked);
+        return asked;
     }
 
     private boolean isHot(int row) {
@@ -211,13 +263,26 @@ final class Attempt {
      * of arrival: by their first age, a late one would wound the holder.
      */
     private CompletableFuture<Result> readHotRow(List<Step> writes, Piece read) {
+        ReadAhead.Trip trip = new ReadAhead.Trip(read, this::isInMemory);
         return trips(client.steadyMicros())
-                .send(Ending.CONTINUE, read)
-                .exceptionallyCompose(error -> judge(TwinlogException.unwrap(error)))
-                .thenApply(result -> {
-                    onRead(writes, read, result);
-                    return result;
-                });
+                .send(Ending.CONTINUE, trip.toSend())
+                .exceptionallyCompose(thrown -> {
+                    Throwable error = TwinlogException.unwrap(thrown);
+                    if (trip.readsAhead() && error instanceof TwinlogException failure && mayComeFromReadingAhead(failure)) {
+                        trip.onFailure();
+                        return runAgain(Mode.LOCKED, failure.epoch(), failure.getMessage());
+                    }
+                    return judge(error);
+                })
+                .thenApply(result -> onAnswer(trip, writes, read, result));
+    }
+
+    private boolean mayComeFromReadingAhead(TwinlogException error) {
+        return error.code() != ErrorCode.CONFLICT && !isOutOfTimeOrRoom(error);
+    }
+
+    private boolean isInMemory(String table) {
+        return client.catalog.newest().find(table).filter(known -> known.definition().storage() == Storage.MEMORY).isPresent();
     }
 
     private LockedTrips trips(long withAge) {
@@ -292,6 +357,7 @@ final class Attempt {
     }
 
     CompletableFuture<Result> commit(Piece last) {
+        var unused = takeReadAhead(Piece.EMPTY);
         if (currentRead != null
                 && unchecked.size() == 1
                 && locked == null

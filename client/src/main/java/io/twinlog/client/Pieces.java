@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -28,7 +29,9 @@ final class Pieces {
 
     private record Link(Statement statement, int arguments) {}
 
-    private final Map<ByteBuffer, Statement> shapes = new ConcurrentHashMap<>();
+    private record Shape(Statement statement, @Nullable ReadAhead readAhead) {}
+
+    private final Map<ByteBuffer, Shape> shapes = new ConcurrentHashMap<>();
     private final Map<List<Link>, Statement> chains = new ConcurrentHashMap<>();
 
     /** For steps with no branches. Throws a {@link TwinlogException} if they are past a limit. */
@@ -40,14 +43,28 @@ final class Pieces {
         byte[] shape = steps.size() > MOST_SHAPE_STEPS
                 ? null
                 : TwinlogException.translating(() -> ProgramEncoder.encodeShape(steps, 0, literals));
-        Statement known = shape == null ? null : shapes.get(ByteBuffer.wrap(shape));
-        if (known == null && shape != null && shape.length <= MOST_SHAPE_BYTES && hasRoom()) {
-            known = shapes.computeIfAbsent(
-                    ByteBuffer.wrap(shape), bytes -> new Statement(EncodedProgram.decode(bytes), true));
-        }
+        Shape known = shape == null ? null : intern(shape);
         return known != null
-                ? new Piece(steps, known, literals.toByteArray())
+                ? new Piece(steps, known.statement, literals.toByteArray(), known.readAhead)
                 : new Piece(steps, Prepared.once(new Program(steps)).statement, new byte[0]);
+    }
+
+    /** The one statement of a short program, or null if there is no room for it. */
+    @Nullable
+    Statement kept(Program program) {
+        Shape known = intern(ProgramEncoder.encode(program));
+        return known == null ? null : known.statement;
+    }
+
+    private @Nullable Shape intern(byte[] encoded) {
+        Shape known = shapes.get(ByteBuffer.wrap(encoded));
+        if (known != null || encoded.length > MOST_SHAPE_BYTES || !hasRoom()) {
+            return known;
+        }
+        return shapes.computeIfAbsent(ByteBuffer.wrap(encoded), bytes -> {
+            Program program = EncodedProgram.decode(bytes);
+            return new Shape(new Statement(program, true), ReadAhead.suits(program.steps()) ? new ReadAhead(this) : null);
+        });
     }
 
     /** One program that runs the earlier pieces again, checks that each returns the same, and then runs the last. */

@@ -58,6 +58,19 @@ public final class Result {
         return new Result(done, others, statement, ofWrite);
     }
 
+    /** One of its {@link #steps}, as a program of that step alone would have returned it. Its number must fit in a byte. */
+    Result only(int index) {
+        ByteSink out = new ByteSink(done.result().length);
+        Results.write(out, steps().get(index));
+        out.array()[0] = 0;
+        return new Result(new Reply.Done(done.sequence(), done.epoch(), done.position(), out.toByteArray()), names);
+    }
+
+    @Nullable
+    StepResult firstStep() {
+        return steps().isEmpty() ? null : steps().get(0);
+    }
+
     public long epoch() {
         return done.epoch();
     }

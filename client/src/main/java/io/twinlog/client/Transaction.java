@@ -54,7 +54,7 @@ public final class Transaction {
 
     public CompletableFuture<Page> scanAsync(Scan scan) {
         open().scan(scan);
-        return fetchPage(scan).thenApply(result -> result.pageOf(resultOfRead(result)));
+        return fetchPage(scan).thenApply(result -> result.pageOf(result.firstStep()));
     }
 
     /** All the rows within a scan's bounds, whatever its limit. They are guarded as a scan's are. */
@@ -64,7 +64,7 @@ public final class Transaction {
 
     public CompletableFuture<Long> countAsync(Scan scan) {
         open().count(scan);
-        return fetchPage(scan).thenApply(result -> result.countOf(resultOfRead(result)));
+        return fetchPage(scan).thenApply(result -> result.countOf(result.firstStep()));
     }
 
     public RowStep put(String table, Columns row) {
@@ -144,7 +144,7 @@ public final class Transaction {
     }
 
     private CompletableFuture<Optional<Row>> fetchRow() {
-        return fetch().thenApply(result -> result.rowOf(resultOfRead(result)));
+        return fetch().thenApply(result -> result.rowOf(result.firstStep()));
     }
 
     private CompletableFuture<Result> fetchPage(Scan scan) {
@@ -155,19 +155,14 @@ public final class Transaction {
     /** A node that is behind may have served the page, so an error stands only once the attempt's reads are confirmed. */
     private CompletableFuture<Result> ifItContinues(Result page, Scan scan) {
         try {
-            var unused = page.checked(resultOfRead(page), scan.origin());
+            var unused = page.checked(page.firstStep(), scan.origin());
             return CompletableFuture.completedFuture(page);
         } catch (TwinlogException error) {
             return attempt.rollBack().thenCompose(confirmed -> CompletableFuture.failedFuture(error));
         }
     }
 
-    /** The writes before it are quiet. */
-    private static @Nullable StepResult resultOfRead(Result result) {
-        return result.steps().isEmpty() ? null : result.steps().get(0);
-    }
-
-    /** The last unsent step is a read. */
+    /** The last unsent step is a read. The writes before it are quiet, so it has the first result. */
     private CompletableFuture<Result> fetch() {
         Piece piece = takeUnsent();
         return inTurn(() -> attempt.read(piece, piece.steps().size() - 1));

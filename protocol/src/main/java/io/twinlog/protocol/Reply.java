@@ -63,7 +63,15 @@ public sealed interface Reply {
     record Clock(long nodeMicros) implements Reply {}
 
     /** From version 5, after a {@link Clock} if it has changed: about how many clients the node has. It begins at zero. */
-    record ClientCount(int clients) implements Reply {}
+    record ClientCount(int clients) implements Reply {
+        public static final int FINE_STEP = 16;
+        public static final int COARSE_STEP = 256;
+
+        /** Rounds down, so that it seldom changes. */
+        public static int round(int clients) {
+            return clients - clients % (clients < COARSE_STEP ? FINE_STEP : COARSE_STEP);
+        }
+    }
 
     /**
      * From version 5: how many calls this connection may have carried in all, apart from local ones and renewals. The latest

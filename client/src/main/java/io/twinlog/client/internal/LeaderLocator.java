@@ -44,6 +44,11 @@ final class LeaderLocator {
         return manager;
     }
 
+    @Nullable
+    KnownNode likelySuccessor() {
+        return standby == null ? null : standby.first();
+    }
+
     boolean isStandby(Connection connection) {
         return standby != null && standby.keeps(connection.node);
     }
@@ -111,7 +116,7 @@ final class LeaderLocator {
         searchingSince = now;
         widenAt = now;
         postponeDetour(now);
-        KnownNode successor = standby == null ? null : standby.first();
+        KnownNode successor = likelySuccessor();
         if (successor != null && successor.connection != manager) {
             nextNode = Math.max(0, nodes.all().indexOf(successor));
             widenAt += willAttachUnasked(successor) ? timing.jitter(4 * timing.crowdDelay()) : 0;

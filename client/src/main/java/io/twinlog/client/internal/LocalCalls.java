@@ -3,6 +3,7 @@ package io.twinlog.client.internal;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.wire.Wire;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -20,6 +21,7 @@ final class LocalCalls {
     private final LeaderSession session;
     private final BiConsumer<Call, Reply.Failed> onRefused;
     private final SentCalls inFlight = new SentCalls();
+    private final ReadShare share = new ReadShare();
 
     LocalCalls(
             Timing timing,
@@ -73,7 +75,20 @@ final class LocalCalls {
         }
     }
 
+    private @Nullable Connection sharedReader(long now) {
+        Connection manager = locator.manager();
+        KnownNode successor = locator.likelySuccessor();
+        boolean shares = manager != null
+                && catalog.protocolVersion() >= Wire.RELEASE_0_6_VERSION
+                && share.isSmallWithAnother(manager.clientCount, now);
+        return shares && successor != null ? nodes.readerIfAllowed(successor, now) : null;
+    }
+
     private @Nullable Connection anyNodeFor(Call call, long now) {
+        Connection shared = call.prefersFollower ? sharedReader(now) : null;
+        if (shared != null) {
+            return shared;
+        }
         Connection best = (call.command instanceof Command.Read read && read.stale()) || call.asksLateNames()
                 ? nodes.staleReader(now, call.tried)
                 : nodes.reader(now, call.tried);

@@ -150,6 +150,13 @@ final class NodeDirectory {
                 .orElse(null);
     }
 
+    /** Null unless the node is well, and among those that the client's options leave it to choose from. */
+    @Nullable
+    Connection readerIfAllowed(KnownNode node, long now) {
+        Connection connection = readFrom.isEmpty() && node.given ? ifWell(node, now) : null;
+        return connection != null && connection.founded() ? connection : null;
+    }
+
     /** The next best reader, once that has welcomed this client. Until then, the given one. */
     Connection readerBesides(Connection busy, long now) {
         for (KnownNode node : preferredReaders) {

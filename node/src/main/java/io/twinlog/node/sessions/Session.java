@@ -35,7 +35,6 @@ public final class Session {
     /** Room for a hello with the longest token. */
     private static final int FIRST_FRAME_BYTES = 4 * Wire.TOKEN_BYTES;
 
-    private static final int CLIENT_COUNT_STEP = 256;
     private static final int LEAST_READ_BYTES = 512;
     private static final long SOON_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long LATER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -238,7 +237,7 @@ public final class Session {
 
     /** The more clients a node has, the less often each may ask it anything while all of them wait. */
     private void tellClientCount() {
-        int count = place.sessions.get() / CLIENT_COUNT_STEP * CLIENT_COUNT_STEP;
+        int count = Reply.ClientCount.round(place.sessions.get());
         if (count != clientCountTold && version >= Wire.RELEASE_0_6_VERSION) {
             clientCountTold = count;
             outbox.send(new Reply.ClientCount(count));
