@@ -201,15 +201,16 @@ final class Attempt {
             Piece sent = trip.toSend();
             Command command = new Command.Read(sent.statement().inline(), sent.arguments(), stale);
             client.transactions.onTripBegun(ticket);
-            calls.readForCheck(command, sent.statement(), trip.readsAhead() ? halfOfTheTime() : terms, (result, error) -> {
-                client.transactions.onTripEnded(ticket);
-                if (result != null) {
-                    currentRead = stale ? null : result;
-                    answer.complete(onAnswer(trip, writes, read, result));
-                } else {
-                    onFailure(trip, Objects.requireNonNull(error));
-                }
-            });
+            calls.readForCheck(
+                    command, sent.statement(), trip.readsAhead() ? halfOfTheTime() : terms, (result, error) -> {
+                        client.transactions.onTripEnded(ticket);
+                        if (result != null) {
+                            currentRead = stale ? null : result;
+                            answer.complete(onAnswer(trip, writes, read, result));
+                        } else {
+                            onFailure(trip, Objects.requireNonNull(error));
+                        }
+                    });
             return answer;
         }
 
@@ -268,7 +269,9 @@ final class Attempt {
                 .send(Ending.CONTINUE, trip.toSend())
                 .exceptionallyCompose(thrown -> {
                     Throwable error = TwinlogException.unwrap(thrown);
-                    if (trip.readsAhead() && error instanceof TwinlogException failure && mayComeFromReadingAhead(failure)) {
+                    if (trip.readsAhead()
+                            && error instanceof TwinlogException failure
+                            && mayComeFromReadingAhead(failure)) {
                         trip.onFailure();
                         return runAgain(Mode.LOCKED, failure.epoch(), failure.getMessage());
                     }
@@ -282,7 +285,11 @@ final class Attempt {
     }
 
     private boolean isInMemory(String table) {
-        return client.catalog.newest().find(table).filter(known -> known.definition().storage() == Storage.MEMORY).isPresent();
+        return client.catalog
+                .newest()
+                .find(table)
+                .filter(known -> known.definition().storage() == Storage.MEMORY)
+                .isPresent();
     }
 
     private LockedTrips trips(long withAge) {
@@ -370,7 +377,7 @@ final class Attempt {
                 && heldWrites.isEmpty()
                 && !last.statement().mayWrite()) {
             // It has held up the row's writers for nothing, and so would the next run of its function.
-            client.hotRows.remove(turn.row);
+            client.hotRows.markFutile(turn.row, client.timing);
         }
         boolean oneShot =
                 locked == null && (isFree(last) || (!wantsLocks && last.steps().isEmpty()));
@@ -492,8 +499,10 @@ final class Attempt {
             Piece piece = sent.get(place).piece();
             if (!piece.statement().mayWrite() && Overlap.mayChange(heldWrites, piece.steps())) {
                 int row = HotRows.hash(piece, place);
-                contended.add(row);
-                client.hotRows.add(row, client.timing);
+                if (mode != Mode.STALE || turn != null || !client.hotRows.isFutile(row, client.timing)) {
+                    contended.add(row);
+                    client.hotRows.add(row, client.timing);
+                }
             }
         }
     }

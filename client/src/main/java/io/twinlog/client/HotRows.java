@@ -13,21 +13,32 @@ final class HotRows {
     private static final int SLOTS = 256;
     private static final long REMEMBERED_NANOS = 1000 * Timing.MS;
 
-    private record Mark(int hash, long untilNanos) {}
+    private static final long FUTILE_NANOS = 5000 * Timing.MS;
+
+    private record Mark(int hash, boolean hot, long untilNanos) {}
 
     private final AtomicReferenceArray<@Nullable Mark> marks = new AtomicReferenceArray<>(SLOTS);
 
     void add(int hash, Timing timing) {
-        marks.set(Math.floorMod(hash, SLOTS), new Mark(hash, timing.now() + REMEMBERED_NANOS));
+        marks.set(Math.floorMod(hash, SLOTS), new Mark(hash, true, timing.now() + REMEMBERED_NANOS));
     }
 
-    void remove(int hash) {
-        marks.updateAndGet(Math.floorMod(hash, SLOTS), mark -> mark != null && mark.hash == hash ? null : mark);
+    /** A function queued for the row, and then wrote nothing. Like a compare-and-set, it may give up whenever the row has changed. */
+    void markFutile(int hash, Timing timing) {
+        marks.set(Math.floorMod(hash, SLOTS), new Mark(hash, false, timing.now() + FUTILE_NANOS));
     }
 
     boolean contains(int hash, Timing timing) {
+        return isMarked(hash, true, timing);
+    }
+
+    boolean isFutile(int hash, Timing timing) {
+        return isMarked(hash, false, timing);
+    }
+
+    private boolean isMarked(int hash, boolean hot, Timing timing) {
         Mark mark = marks.get(Math.floorMod(hash, SLOTS));
-        return mark != null && mark.hash == hash && timing.now() < mark.untilNanos;
+        return mark != null && mark.hash == hash && mark.hot == hot && timing.now() < mark.untilNanos;
     }
 
     /** A read's place among its attempt's pieces tells most functions apart, so that one which only reads the row need not queue. */

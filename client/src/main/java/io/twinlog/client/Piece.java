@@ -1,12 +1,12 @@
 package io.twinlog.client;
 
 import io.twinlog.client.internal.Statement;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.program.Step;
 import java.util.ArrayList;
 import java.util.List;
-import io.twinlog.protocol.ByteSource;
-import io.twinlog.protocol.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param statement the same as it is sent, perhaps with arguments in place of its literals
  * @param readAhead that of its shape, if it is a simple read
  */
-record Piece(List<Step> steps, Statement statement, byte[] arguments, @Nullable ReadAhead readAhead) {
+record Piece(
+        List<Step> steps,
+        Statement statement,
+        byte[] arguments,
+        @Nullable ReadAhead readAhead) {
     static final Piece EMPTY = of(new Steps().prepare(), Arguments.none());
 
     Piece(List<Step> steps, Statement statement, byte[] arguments) {

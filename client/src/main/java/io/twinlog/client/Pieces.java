@@ -11,8 +11,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the programs of a client's interactive transactions. An application has few shapes of them, so each shape is
@@ -63,7 +63,8 @@ final class Pieces {
         }
         return shapes.computeIfAbsent(ByteBuffer.wrap(encoded), bytes -> {
             Program program = EncodedProgram.decode(bytes);
-            return new Shape(new Statement(program, true), ReadAhead.suits(program.steps()) ? new ReadAhead(this) : null);
+            return new Shape(
+                    new Statement(program, true), ReadAhead.suits(program.steps()) ? new ReadAhead(this) : null);
         });
     }
 

@@ -37,7 +37,8 @@ final class ReadAhead {
      * @param columns of the first row, which are the arguments of the next read
      * @param joined makes both reads, from the arguments of the first. Null until the guess is first trusted
      */
-    private record Guess(Statement next, List<String> columns, @Nullable Statement joined) {}
+    private record Guess(
+            Statement next, List<String> columns, @Nullable Statement joined) {}
 
     private final Pieces pieces;
     private volatile @Nullable Guess guess;
@@ -108,7 +109,9 @@ final class ReadAhead {
          */
         @Nullable
         Result onNext(Piece next, Timing timing) {
-            Row row = learner == null || first == null || first.names().isLate() ? null : first.rowOf(first.firstStep()).orElse(null);
+            Row row = learner == null || first == null || first.names().isLate()
+                    ? null
+                    : first.rowOf(first.firstStep()).orElse(null);
             if (learner == null || row == null) {
                 return null;
             }
@@ -121,7 +124,12 @@ final class ReadAhead {
 
     private @Nullable Guess trusted(Predicate<String> tables) {
         Guess held = guess;
-        return score >= TRUSTED_SCORE && held != null && held.joined != null && tables.test(stepOf(held.next).table()) ? held : null;
+        return score >= TRUSTED_SCORE
+                        && held != null
+                        && held.joined != null
+                        && tables.test(stepOf(held.next).table())
+                ? held
+                : null;
     }
 
     private static boolean foresaw(Guess guess, Row row, Piece next) {
@@ -186,12 +194,20 @@ final class ReadAhead {
         }
         Step.Scan scan = (Step.Scan) read;
         return new Step.Scan(
-                scan.table(), scan.index(), bind(scan.prefix(), columns), Map.of(), Map.of(), Map.of(), scan.limit(), false);
+                scan.table(),
+                scan.index(),
+                bind(scan.prefix(), columns),
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                scan.limit(),
+                false);
     }
 
     private static Map<String, Expression> bind(Map<String, Expression> values, List<String> columns) {
         Map<String, Expression> bound = new LinkedHashMap<>(values);
-        bound.replaceAll((name, value) -> new Expression.ColumnOf(0, columns.get(((Expression.Argument) value).index())));
+        bound.replaceAll(
+                (name, value) -> new Expression.ColumnOf(0, columns.get(((Expression.Argument) value).index())));
         return bound;
     }
 }

@@ -1,6 +1,5 @@
 package io.twinlog.client;
 
-import io.twinlog.protocol.StepResult;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

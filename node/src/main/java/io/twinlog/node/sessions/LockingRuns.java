@@ -128,6 +128,7 @@ final class LockingRuns {
             run.discard();
             return false;
         }
+        transaction.owner.onDiskCommit();
         manager.diskLog().takeRoom(clientIdOf(call), result.size());
         answers.addDiskCommit(
                 manager.diskLog(),

@@ -50,6 +50,7 @@ public final class LockOwner {
 
     private final List<Waiters> waiters = new ArrayList<>();
     private volatile boolean released;
+    private boolean awaitsDisk;
 
     LockOwner(LockTable table, long age, long serial, Runnable onWound) {
         this.table = table;
@@ -86,8 +87,14 @@ public final class LockOwner {
             calls.onReleased(0);
         } else {
             waiters.add(calls);
-            table.countWaiters(1);
+            table.countWaiters(awaitsDisk ? 1 : 0);
         }
+    }
+
+    /** From now on its locks stay until both logs have its commit. */
+    public synchronized void onDiskCommit() {
+        awaitsDisk = true;
+        table.countWaiters(waiters.size());
     }
 
     public synchronized int waiterCount() {
@@ -101,7 +108,7 @@ public final class LockOwner {
                     waiters.stream().mapToInt(calls -> calls.bystanders).sum();
             long pause = Math.min(LONGEST_PAUSE_NANOS, SHORTEST_PAUSE_NANOS + bystanders * PAUSE_PER_BYSTANDER_NANOS);
             waiters.forEach(calls -> calls.onReleased(bystanders == 0 ? 0 : pause));
-            table.countWaiters(-waiters.size());
+            table.countWaiters(awaitsDisk ? -waiters.size() : 0);
             waiters.clear();
         }
     }

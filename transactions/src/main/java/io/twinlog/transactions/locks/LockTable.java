@@ -63,7 +63,7 @@ public final class LockTable {
 
     private int count;
 
-    /** Whether any call waits for a lock. */
+    /** Whether any call waits for the locks of a disk commit. Other holders do not wait for a beat of either log. */
     public boolean isContended() {
         return waiters.get() > 0;
     }
@@ -74,7 +74,7 @@ public final class LockTable {
     }
 
     void countWaiters(int change) {
-        if (waiters.getAndAdd(change) == 0) {
+        if (change != 0 && waiters.getAndAdd(change) == 0) {
             onContention.run();
         }
     }
