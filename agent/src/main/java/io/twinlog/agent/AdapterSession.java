@@ -23,9 +23,8 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.server.json.Input;
 import io.twinlog.server.json.Json;
 import java.io.IOException;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -44,12 +43,14 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
     /** An adapter that leaves more unread is cut off. */
     private static final int MOST_UNREAD_BYTES = 256 << 20;
 
+    private static final CompletableFuture<Boolean> DONE = CompletableFuture.completedFuture(true);
+
     private final Channel channel;
     private final Broker broker;
     private final TicketKey ticketKey;
     private final OpenConnections everyones;
     private final LineWriter out;
-    private final Map<String, Device> devices = new HashMap<>();
+    private final List<Device> devices = new ArrayList<>();
     private int openRequests;
     private boolean inputHasEnded;
 
@@ -107,21 +108,23 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
+    /** Null unless this socket has been given the connection, and has not released it. */
+    private @Nullable Device held(String connection) {
+        return everyones.holderOf(connection) instanceof Device device && device.isHeldBy(this) ? device : null;
+    }
+
     private void release(JsonNode id, String connection) {
-        Device device = devices.get(connection);
+        Device device = held(connection);
         if (device == null) {
             answer(id, json -> json.writeBooleanField("released", false));
         } else {
-            when(
-                    device.release(true),
-                    _ -> answer(id, json -> json.writeBooleanField("released", true)),
-                    error -> refuse(id, error));
+            device.release(true, () -> answer(id, json -> json.writeBooleanField("released", true)));
         }
     }
 
     private void confirmDiscarded(JsonNode id, String connection, List<String> others) {
-        Device device = devices.get(connection);
-        Connection admitted = device == null ? null : device.answered.resultNow();
+        Device device = held(connection);
+        Connection admitted = device == null ? null : device.connection;
         if (admitted == null) {
             answer(id, Messages.error("unavailable", null, "this socket does not hold the connection"));
         } else {
@@ -190,8 +193,8 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        for (Device device : List.copyOf(devices.values())) {
-            var _ = device.release(false);
+        for (Device device : List.copyOf(devices)) {
+            device.release(false, () -> {});
         }
     }
 
@@ -211,9 +214,14 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
     /** One admission or resumption, from its request to its release. */
     private final class Device implements ConnectionListener, OpenConnections.Holder {
         private final Tickets tickets;
-        /** Completes on the agent's thread once the adapter has its answer, so that no event comes first. Null if it was refused. */
-        private final CompletableFuture<@Nullable Connection> answered = new CompletableFuture<>();
+        /** Completes on the agent's thread once the adapter has its answer, so that no event comes first. */
+        private CompletableFuture<Boolean> answered = new CompletableFuture<>();
 
+        /** Set from its answer to its release. */
+        private @Nullable Connection connection;
+
+        private int indexInDevices;
+        private CompletableFuture<?> gone = DONE;
         private String connectionId = "";
         private boolean isClosed;
 
@@ -235,10 +243,10 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
             connectionId = earlier.standing().connection();
             when(
                     everyones.take(connectionId, this).thenCompose(_ -> broker.resume(earlier, this)),
-                    resumed -> accept(resumed, id),
+                    resumed -> accept(resumed, resumed.resumption(), id),
                     error -> {
                         everyones.forget(connectionId, this);
-                        answered.complete(null);
+                        onAnswered();
                         refuse(id, error);
                     });
         }
@@ -247,41 +255,63 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
             when(
                     admission,
                     admitted -> {
-                        connectionId = admitted.id();
+                        Resumption resumption = admitted.resumption();
+                        connectionId = resumption.standing().connection();
                         var _ = everyones.take(connectionId, this);
-                        accept(admitted, id);
+                        accept(admitted, resumption, id);
                     },
                     error -> refuse(id, error));
         }
 
-        private void accept(Connection connection, JsonNode id) {
-            devices.put(connectionId, this);
-            answer(
-                    id,
-                    Messages.admitted(broker.name(), connectionId, connection, tickets.issue(connection.resumption())));
-            answered.complete(connection);
+        private void accept(Connection accepted, Resumption resumption, JsonNode id) {
+            connection = accepted;
+            indexInDevices = devices.size();
+            devices.add(this);
+            answer(id, Messages.admitted(broker.name(), connectionId, accepted, tickets.issue(resumption)));
+            onAnswered();
             if (!channel.isActive()) {
-                var _ = release(false);
+                release(false, () -> {});
             }
         }
 
-        /** @param isCutOff whether the adapter has said so. Otherwise the device may still be connected, and a kick must outlast this */
-        CompletableFuture<?> release(boolean isCutOff) {
-            Connection connection = answered.resultNow();
-            if (connection == null) {
-                return answered;
+        private void onAnswered() {
+            answered.complete(true);
+            answered = DONE;
+        }
+
+        boolean isHeldBy(AdapterSession session) {
+            return connection != null && AdapterSession.this.equals(session);
+        }
+
+        /**
+         * @param isCutOff whether the adapter has said so. Otherwise the device may still be connected, and a kick must outlast this
+         * @param onGone runs once Twinlog has forgotten the connection
+         */
+        void release(boolean isCutOff, Runnable onGone) {
+            Connection held = connection;
+            if (held != null) {
+                connection = null;
+                Device last = devices.removeLast();
+                if (indexInDevices < devices.size()) {
+                    last.indexInDevices = indexInDevices;
+                    devices.set(indexInDevices, last);
+                }
+                if (isCutOff) {
+                    held.confirmClosed();
+                }
+                gone = everyones.release(held);
             }
-            isClosed = true;
-            devices.remove(connectionId, this);
-            if (isCutOff) {
-                connection.confirmClosed();
-            }
-            return everyones.release(connection).whenComplete((_, _) -> everyones.forget(connectionId, this));
+            var _ = gone.thenRun(() -> onThread(() -> {
+                everyones.forget(connectionId, this);
+                onGone.run();
+            }));
         }
 
         @Override
         public CompletableFuture<?> giveUp() {
-            return answered.thenCompose(_ -> release(false));
+            CompletableFuture<Boolean> givenUp = new CompletableFuture<>();
+            var _ = answered.thenRun(() -> release(false, () -> givenUp.complete(true)));
+            return givenUp;
         }
 
         @Override
@@ -299,7 +329,7 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
 
         private void tell(Consumer<Connection> event) {
             onThread(() -> {
-                var _ = answered.thenAccept(connection -> {
+                var _ = answered.thenRun(() -> {
                     if (connection != null && !isClosed) {
                         event.accept(connection);
                     }

@@ -9,7 +9,6 @@ import io.twinlog.broker.ConnectionListener.Why;
 import io.twinlog.broker.Request;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.protocol.Failure;
-import io.twinlog.registry.Owner;
 import io.twinlog.server.json.Input;
 import io.twinlog.server.json.Json;
 import java.io.IOException;
@@ -125,18 +124,18 @@ final class Messages {
         return out -> {
             out.writeStringField("connection", id);
             out.writeStringField("ticket", ticket);
-            Owner displaced = connection.displaced().orElse(null);
+            String displaced = connection.displacedOn().orElse(null);
             if (displaced == null) {
                 out.writeNullField("displaced");
             } else {
                 out.writeObjectFieldStart("displaced");
-                out.writeStringField("broker", displaced.broker());
+                out.writeStringField("broker", displaced);
                 out.writeEndObject();
             }
             out.writeBooleanField("staleSession", connection.hasStaleSession());
             writeList("staleOn", connection.staleOn(), out);
             out.writeStringField("broker", broker);
-            write(connection.rights(), out);
+            write(connection.login().computeRights(), out);
         };
     }
 
@@ -157,7 +156,7 @@ final class Messages {
             out.writeStringField("event", "rights");
             out.writeStringField("connection", connection.id());
             out.writeStringField("ticket", ticket);
-            write(connection.rights(), out);
+            write(connection.login().computeRights(), out);
         };
     }
 
@@ -167,7 +166,7 @@ final class Messages {
             out.writeStringField("connection", id);
             out.writeStringField("why", Json.label(why));
             if (why == Why.USER) {
-                write("publish", connection.rights().publish(), out);
+                write("publish", connection.login().computeRights().publish(), out);
             }
         };
     }

@@ -1,13 +1,14 @@
 package io.twinlog.agent;
 
 import io.twinlog.broker.Connection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one admission or resumption at a time use a connection's ID. An adapter that reconnects resumes what the agent may still
- * hold or be releasing, and that release would delete the new row.
+ * hold or be releasing, and that release would delete the new row. All but {@link #keepAll} is for the agent's thread.
  */
 final class OpenConnections {
     /** One user of an ID. */
@@ -16,13 +17,18 @@ final class OpenConnections {
         CompletableFuture<?> giveUp();
     }
 
-    private final Map<String, Holder> holders = new ConcurrentHashMap<>();
+    private final Map<String, Holder> holders = new HashMap<>();
     private volatile boolean keepsAll;
 
     /** Completes once no earlier holder is left. */
     CompletableFuture<?> take(String id, Holder holder) {
         Holder earlier = holders.put(id, holder);
         return earlier == null ? CompletableFuture.completedFuture(true) : earlier.giveUp();
+    }
+
+    @Nullable
+    Holder holderOf(String id) {
+        return holders.get(id);
     }
 
     void forget(String id, Holder holder) {

@@ -2,16 +2,18 @@ package io.twinlog.agent;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.twinlog.broker.Resumption;
 import io.twinlog.protocol.Version;
 import io.twinlog.registry.Claimant;
 import io.twinlog.registry.Standing;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.DataOutput;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
@@ -35,6 +37,8 @@ final class Tickets {
     private static final byte FORM = 1;
 
     private final Mac mac;
+    private final ByteBuf buffer = Unpooled.buffer();
+    private final DataOutput toBuffer = new ByteBufOutputStream(buffer);
 
     Tickets(byte[] secret, long clusterId, String broker) {
         try {
@@ -47,14 +51,15 @@ final class Tickets {
     }
 
     String issue(Resumption resumption) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream(256);
+        buffer.clear();
         try {
-            write(resumption, new DataOutputStream(bytes));
+            write(resumption, toBuffer);
         } catch (IOException tooLong) {
             throw new UncheckedIOException(tooLong);
         }
-        bytes.writeBytes(mac.doFinal(bytes.toByteArray()));
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.toByteArray());
+        mac.update(buffer.array(), buffer.arrayOffset(), buffer.readableBytes());
+        buffer.writeBytes(mac.doFinal());
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(ByteBufUtil.getBytes(buffer));
     }
 
     /** Empty unless {@link #issue} made exactly this text, with the same key. */

@@ -4,52 +4,42 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A linked list whose items leave by their links. It mostly has one item, for which a hash set would take four objects. */
-final class Chain<T> {
-    final class Link {
-        private final T item;
-        private @Nullable Link previous;
-        private @Nullable Link next;
+/** An item of an intrusive linked list, which costs no object. A list is known by its first item, and is null if it is empty. */
+abstract class Chain<T extends Chain<T>> {
+    @Nullable
+    T previous;
 
-        private Link(T item) {
-            this.item = item;
-        }
+    @Nullable
+    T next;
 
-        /** Call it once. */
-        void remove() {
-            if (previous == null) {
-                newest = next;
-            } else {
-                previous.next = next;
-            }
-            if (next != null) {
-                next.previous = previous;
-            }
-            previous = null;
-            next = null;
+    /** Returns the longer list. The item must be in none. */
+    static <T extends Chain<T>> T add(@Nullable T list, T item) {
+        item.next = list;
+        if (list != null) {
+            list.previous = item;
         }
+        return item;
     }
 
-    private @Nullable Link newest;
-
-    Link add(T item) {
-        Link link = new Link(item);
-        link.next = newest;
-        if (newest != null) {
-            newest.previous = link;
+    /** Returns the shorter list. The item must be in it. */
+    static <T extends Chain<T>> @Nullable T remove(@Nullable T list, T item) {
+        T previous = item.previous;
+        T next = item.next;
+        if (previous != null) {
+            previous.next = next;
         }
-        newest = link;
-        return link;
+        if (next != null) {
+            next.previous = previous;
+        }
+        item.previous = null;
+        item.next = null;
+        return previous == null ? next : list;
     }
 
-    boolean isEmpty() {
-        return newest == null;
-    }
-
-    List<T> copy() {
+    static <T extends Chain<T>> List<T> copy(@Nullable T list) {
         List<T> items = new ArrayList<>(1);
-        for (Link link = newest; link != null; link = link.next) {
-            items.add(link.item);
+        for (T item = list; item != null; item = item.next) {
+            items.add(item);
         }
         return items;
     }

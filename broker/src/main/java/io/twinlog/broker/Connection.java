@@ -12,7 +12,6 @@ import io.twinlog.registry.Admission;
 import io.twinlog.registry.Arrival;
 import io.twinlog.registry.Listener;
 import io.twinlog.registry.Loss;
-import io.twinlog.registry.Owner;
 import io.twinlog.registry.Registration;
 import io.twinlog.registry.Standing;
 import java.util.Collection;
@@ -24,7 +23,6 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +31,9 @@ import org.jspecify.annotations.Nullable;
  * <p>{@link Broker#admit} takes it through all its steps. A broker with checks of its own starts from {@link Broker#connect}, and
  * waits for {@link #checked}, {@link #takeId} and {@link #recordSession} in turn.
  */
-public final class Connection {
+public final class Connection extends Chain<Connection> {
+    private static final CompletableFuture<?> DONE = CompletableFuture.completedFuture(true);
+
     private final Broker broker;
     private final Request request;
     private final long connectedAt;
@@ -42,20 +42,20 @@ public final class Connection {
     private final Login login;
     private final CompletableFuture<Attachment> attachment;
     /** Completes once the listener may hear of it. */
-    private final CompletableFuture<?> handedOver;
+    private volatile CompletableFuture<?> handedOver;
 
-    private final AtomicBoolean closed = new AtomicBoolean();
-    private volatile CompletableFuture<Arrival> arrival;
-    private volatile @Nullable Owner displaced;
+    /** Null once it has its ID. What only the admission needs is let go, since the collector pays for every object that stays. */
+    private volatile @Nullable CompletableFuture<Arrival> arrival;
+
+    private volatile @Nullable String displacedOn;
     private volatile Sessions.Holders sessions = Sessions.Holders.NONE;
 
-    /** Belongs to {@link Kicks}. */
-    Chain<Connection>.@Nullable Link amongKickable;
-
     // The rest is guarded by this object.
-    private final Map<Subject, ConnectionCounts.Place> places = new HashMap<>(0);
-    /** What its row was written from. Null until it has asked for its ID. */
-    private @Nullable Rights recorded;
+    private Map<Subject, ConnectionCounts.Place> places = Map.of();
+    private boolean hasAskedForId;
+    private boolean isClosed;
+    /** The one that its row was written with. */
+    private @Nullable String tenant;
 
     private @Nullable CompletableFuture<Admission> admission;
     private @Nullable Registration registration;
@@ -76,6 +76,7 @@ public final class Connection {
         this.connectedAt = connectedAt;
         this.listener = listener;
         this.handedOver = handedOver;
+        var unused = handedOver.thenRun(() -> this.handedOver = DONE);
         this.attachment = broker.attachment();
         this.arrival = attachment.thenApply(open -> open.registry().arrive());
         this.login = new Login(kind, request.user(), request.password(), request.clientId(), events);
@@ -103,20 +104,20 @@ public final class Connection {
         return login.rights();
     }
 
-    /** The connection that had the client ID until this one took it. */
-    public Optional<Owner> displaced() {
-        return Optional.ofNullable(displaced);
+    /** The broker of the connection that had the client ID until this one took it. */
+    public Optional<String> displacedOn() {
+        return Optional.ofNullable(displacedOn);
     }
 
     /** Only once it has its client ID. That of a revoked connection resumes nothing. */
     public Resumption resumption() {
-        Rights rights = login.rights();
-        String hash = Optional.ofNullable(login.grant)
+        Login.Grant grant = login.grant;
+        User row = grant == null ? User.MISSING : grant.row();
+        String hash = Optional.ofNullable(grant)
                 .map(Login.Grant::hash)
                 .map(Login::fingerprint)
                 .orElse("");
-        return new Resumption(
-                registration().standing(), rights.roles(), rights.tenant(), request.address(), connectedAt, hash);
+        return new Resumption(standing(), row.roles(), row.tenant(), request.address(), connectedAt, hash);
     }
 
     private synchronized Registration registration() {
@@ -142,7 +143,8 @@ public final class Connection {
 
     /** Call it before a wait that may take a second. See {@link Arrival#noteOwnerAsync}. */
     public CompletableFuture<?> noteOwner() {
-        CompletableFuture<Arrival> noted = arrival.thenCompose(first -> first.noteOwnerAsync(clientId()));
+        CompletableFuture<Arrival> noted =
+                Objects.requireNonNull(arrival).thenCompose(first -> first.noteOwnerAsync(clientId()));
         arrival = noted;
         return noted;
     }
@@ -151,11 +153,14 @@ public final class Connection {
     public CompletableFuture<?> takeId() {
         return attachment
                 .thenCompose(open -> takePlaces(open, false)
-                        .thenCompose(placed -> arrival)
+                        .thenCompose(placed -> Objects.requireNonNull(arrival))
                         .thenCompose(this::askForId)
                         .thenAccept(admitted -> {
                             sessions = Sessions.holdersIn(admitted.result());
-                            displaced = admitted.displaced().orElse(null);
+                            arrival = null;
+                            displacedOn = admitted.displaced()
+                                    .map(owner -> owner.broker().intern())
+                                    .orElse(null);
                             keep(admitted.registration());
                         }))
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(explain(error)));
@@ -174,7 +179,8 @@ public final class Connection {
 
     private synchronized CompletableFuture<?> takePlaces(Attachment open, boolean isConnected) {
         requireWanted();
-        recorded = login.rights();
+        hasAskedForId = true;
+        tenant = login.tenant();
         return count(open, isConnected);
     }
 
@@ -183,8 +189,9 @@ public final class Connection {
         Login.Grant grant = login.grant;
         Map<Subject, Long> limits = grant == null ? Map.of() : grant.row().limits();
         if (limits.isEmpty() && places.isEmpty()) {
-            return CompletableFuture.completedFuture(true);
+            return DONE;
         } else if (released == null) {
+            places = new HashMap<>(places);
             for (Subject subject : List.copyOf(places.keySet())) {
                 if (!limits.containsKey(subject)) {
                     Objects.requireNonNull(places.remove(subject)).giveBack();
@@ -195,6 +202,7 @@ public final class Connection {
                     first -> isConnected
                             ? open.counts().take(subject)
                             : open.counts().ask(subject, most, clientId())));
+            places = Map.copyOf(places);
         }
         return CompletableFuture.allOf(
                 places.values().stream().map(place -> place.granted).toArray(CompletableFuture<?>[]::new));
@@ -210,13 +218,13 @@ public final class Connection {
     }
 
     private synchronized Arguments arguments() {
-        return Devices.arguments(Objects.requireNonNull(recorded).tenant(), request.address(), connectedAt);
+        return Devices.arguments(tenant, request.address(), connectedAt);
     }
 
     private synchronized void requireWanted() {
         if (released != null) {
             throw new CancellationException("the connection was released");
-        } else if (closed.get()) {
+        } else if (isClosed) {
             throw TwinlogException.of(ErrorCode.UNAVAILABLE, "the user changed during the admission");
         }
     }
@@ -273,7 +281,7 @@ public final class Connection {
 
     /** Waits for as long as it takes to put its row back. */
     CompletableFuture<?> resume(Resumption earlier) {
-        Rights rights = login.rights();
+        Rights rights = login.computeRights();
         Attachment open = attachment.join();
         if (!rights.roles().containsAll(earlier.roles()) || !Objects.equals(rights.tenant(), earlier.tenant())) {
             throw new Denied(Reason.BAD_USER, "the user has lost a role, or has another tenant");
@@ -295,9 +303,13 @@ public final class Connection {
     }
 
     void close(Why why) {
-        if (!closed.getAndSet(true)) {
-            var unused = handedOver.thenRun(() -> listener.onClose(why));
+        synchronized (this) {
+            if (isClosed) {
+                return;
+            }
+            isClosed = true;
         }
+        var unused = handedOver.thenRun(() -> listener.onClose(why));
     }
 
     /**
@@ -339,7 +351,7 @@ public final class Connection {
                 return;
             }
         }
-        attachment.join().kicks().confirm(standing());
+        attachment.join().kicks().confirm(this);
     }
 
     private final class Events implements Login.Listener, Listener {
@@ -350,15 +362,16 @@ public final class Connection {
 
         @Override
         public void onChanged() {
-            Rights before;
+            boolean hasAsked;
+            boolean hasOtherTenant;
             synchronized (Connection.this) {
-                before = recorded;
+                hasAsked = hasAskedForId;
+                hasOtherTenant = !Objects.equals(tenant, login.tenant());
             }
-            if (before != null
-                    && !Objects.equals(before.tenant(), login.rights().tenant())) {
+            if (hasAsked && hasOtherTenant) {
                 close(Why.USER);
                 return;
-            } else if (before != null) {
+            } else if (hasAsked) {
                 var unused = count(attachment.join(), true);
             }
             var unused = handedOver.thenRun(listener::onChanged);

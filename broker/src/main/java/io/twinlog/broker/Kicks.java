@@ -25,7 +25,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
@@ -44,8 +43,8 @@ final class Kicks {
     private final Twinlog db;
     private final String table;
     private final Map<String, Version> kicked = new ConcurrentHashMap<>();
-    /** Each chain, with its links, is touched only within the map's own computations. */
-    private final Map<String, Chain<Connection>> connections = new ConcurrentHashMap<>();
+    /** The first of a {@link Chain} for each client ID. Its links are touched only within the map's own computations. */
+    private final Map<String, Connection> connections = new ConcurrentHashMap<>();
 
     Kicks(Twinlog db, String tables) {
         this.db = db;
@@ -108,7 +107,7 @@ final class Kicks {
         kicked.merge(clientId, versionIn(kick), BinaryOperator.maxBy(Version::compareTo));
         List<Connection> ofClient = new ArrayList<>();
         connections.computeIfPresent(clientId, (id, all) -> {
-            ofClient.addAll(all.copy());
+            ofClient.addAll(Chain.copy(all));
             return all;
         });
         ofClient.forEach(this::check);
@@ -124,36 +123,32 @@ final class Kicks {
         return standing.admittedAt().compareTo(kicked.getOrDefault(standing.clientId(), Version.ZERO)) <= 0;
     }
 
+    private boolean ends(Connection connection) {
+        return kicked.containsKey(connection.clientId()) && ends(connection.standing());
+    }
+
     /** {@link #check} it next, since its kick may have come first. */
     void follow(Connection admitted) {
-        connections.compute(admitted.clientId(), (id, older) -> {
-            Chain<Connection> all = older == null ? new Chain<>() : older;
-            admitted.amongKickable = all.add(admitted);
-            return all;
-        });
+        connections.compute(admitted.clientId(), (id, older) -> Chain.add(older, admitted));
     }
 
     void check(Connection admitted) {
-        if (kicked.containsKey(admitted.clientId()) && ends(admitted.standing())) {
+        if (ends(admitted)) {
             admitted.close(ConnectionListener.Why.KICKED);
         }
     }
 
     void forget(Connection released) {
-        connections.computeIfPresent(released.clientId(), (id, all) -> {
-            Objects.requireNonNull(released.amongKickable).remove();
-            released.amongKickable = null;
-            return all.isEmpty() ? null : all;
-        });
+        connections.computeIfPresent(released.clientId(), (id, all) -> Chain.remove(all, released));
     }
 
     /** If this fails, the record stays until its time is up. */
-    void confirm(Standing closed) {
+    void confirm(Connection closed) {
         if (ends(closed)) {
             Steps steps = new Steps();
             Columns key = with("client", closed.clientId());
             steps.when(
-                    equal(steps.get(table, key).quiet().column("connection"), value(closed.connection())),
+                    equal(steps.get(table, key).quiet().column("connection"), value(closed.id())),
                     () -> steps.delete(table, key).quiet());
             var unused = db.runAsync(steps);
         }

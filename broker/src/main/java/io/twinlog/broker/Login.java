@@ -4,14 +4,17 @@ import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.registry.Claimant;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's user and password, from {@link Logins#open} to {@link Logins#end}. Only their thread changes it. */
-public final class Login {
+public final class Login extends Chain<Login> {
     public enum Verdict {
         ACCEPTED,
         /** The user has no row, and is left to the broker's own checks. */
@@ -42,6 +45,13 @@ public final class Login {
         default void onChanged() {}
     }
 
+    // A login swaps each of its futures for one of these when it completes, since the collector pays for every object
+    // that it keeps.
+    private static final CompletableFuture<Boolean> SLOW = CompletableFuture.completedFuture(true);
+    private static final CompletableFuture<Boolean> QUICK = CompletableFuture.completedFuture(false);
+    private static final Map<Verdict, CompletableFuture<Verdict>> VERDICTS =
+            Stream.of(Verdict.values()).collect(Collectors.toMap(each -> each, CompletableFuture::completedFuture));
+
     final Kind kind;
     final String user;
     /** It is kept for a row that gets another hash of the same password. */
@@ -49,15 +59,14 @@ public final class Login {
 
     final @Nullable String clientId;
 
-    /** Completes once Twinlog has answered, which is before the password is checked. */
-    final CompletableFuture<User> firstRead = new CompletableFuture<>();
+    /** See {@link #isSlowToCheck}. It completes before the password is checked. */
+    volatile CompletableFuture<Boolean> firstRead = new CompletableFuture<>();
 
-    final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+    volatile CompletableFuture<Verdict> verdict = new CompletableFuture<>();
 
     /** Null unless it is among its user's logins. */
-    Logins.@Nullable Account account;
-
-    Chain<Login>.@Nullable Link link;
+    @Nullable
+    Account account;
 
     /** Null once the login has ended. */
     volatile @Nullable Listener listener;
@@ -70,7 +79,11 @@ public final class Login {
     /** Null before a row has accepted it, and once it is revoked. */
     volatile @Nullable Grant grant;
 
+    /** They count while it has no grant. */
     volatile Rights rights = Rights.NONE;
+
+    /** Those of a grant are computed on first use. */
+    private volatile @Nullable Granted granted;
 
     /** What it was last accepted with. */
     record Grant(User row, @Nullable PasswordHash hash) {
@@ -79,12 +92,31 @@ public final class Login {
         }
     }
 
+    private record Granted(Grant by, Rights rights) {}
+
     Login(Kind kind, String user, byte[] password, @Nullable String clientId, Listener listener) {
         this.kind = kind;
         this.user = user;
         this.password = password;
         this.clientId = clientId;
         this.listener = listener;
+    }
+
+    void onFirstRead(User row) {
+        boolean isSlow = false;
+        for (PasswordHash hash : row.passwords()) {
+            isSlow |= hash.isSlow();
+        }
+        if (firstRead.complete(isSlow)) {
+            firstRead = isSlow ? SLOW : QUICK;
+        }
+    }
+
+    /** Only the first counts. */
+    void onVerdict(Verdict reached) {
+        if (verdict.complete(reached)) {
+            verdict = Objects.requireNonNull(VERDICTS.get(reached));
+        }
     }
 
     boolean isFoundByPassword() {
@@ -98,7 +130,7 @@ public final class Login {
 
     /** Completes once Twinlog has answered, with whether the check of the password may take long. */
     public CompletableFuture<Boolean> isSlowToCheck() {
-        return firstRead.thenApply(row -> row.passwords().stream().anyMatch(PasswordHash::isSlow));
+        return firstRead.copy();
     }
 
     /** Whether it no longer follows its user's changes. */
@@ -118,7 +150,28 @@ public final class Login {
 
     /** Those that it has, or that its user had at its end. */
     public Rights rights() {
-        return rights;
+        Grant last = grant;
+        if (last == null) {
+            return rights;
+        }
+        Granted known = granted;
+        if (known == null || !known.by.equals(last)) {
+            known = new Granted(last, last.row.rights(user, clientId));
+            granted = known;
+        }
+        return known.rights;
+    }
+
+    /** The same as {@link #rights}, computed afresh, so that a broker which only passes them on keeps none in memory. */
+    public Rights computeRights() {
+        Grant last = grant;
+        return last == null ? rights : last.row.rights(user, clientId);
+    }
+
+    @Nullable
+    String tenant() {
+        Grant last = grant;
+        return last == null ? rights.tenant() : last.row.tenant();
     }
 
     /** Those that it would have with this client ID. */

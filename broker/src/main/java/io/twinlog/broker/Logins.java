@@ -13,7 +13,6 @@ import io.twinlog.protocol.Version;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,15 +68,6 @@ public final class Logins implements AutoCloseable {
         }
     }
 
-    /** A user that has logins. */
-    static final class Account {
-        final Chain<Login> logins = new Chain<>();
-
-        volatile User row = User.MISSING;
-        /** The row was read no later than this. */
-        Version readBy = Version.ZERO;
-    }
-
     private final TaskThread thread = new TaskThread(Logins::newThread);
     /** In the order of their deadlines, so that one timer serves them all. */
     private final ArrayDeque<Unread> unread = new ArrayDeque<>();
@@ -88,8 +78,7 @@ public final class Logins implements AutoCloseable {
     private final Map<PasswordInUse, Use> inUse = new ConcurrentHashMap<>();
 
     private final BatchedReads<String, User> reads;
-    /** The users in use that each role and tenant has. */
-    private final Map<Subject, Set<String>> members = new HashMap<>();
+    private final Members members = new Members();
 
     private final Supplier<Version> latestRead;
     private final PasswordChecks passwords;
@@ -144,7 +133,7 @@ public final class Logins implements AutoCloseable {
         login.rights = Rights.UNCHECKED;
         thread.execute(() -> {
             Account account = enter(login);
-            login.firstRead.complete(account.row);
+            login.onFirstRead(account.row);
             judge(login, account);
             reads.readAgain(user, true);
         });
@@ -176,17 +165,15 @@ public final class Logins implements AutoCloseable {
             // Those may be new, and in one of the groups.
             reads.repeatThoseInFlight();
             for (Subject group : ofGroups.keySet()) {
-                List.copyOf(group.equals(Subject.ALL) ? accounts.keySet() : members.getOrDefault(group, Set.of()))
-                        .forEach(user -> update(user, ofGroups, first));
+                members.of(group).forEach(account -> update(account, ofGroups, first));
             }
         });
     }
 
-    private void update(String user, Map<Subject, Policy> ofGroups, Version first) {
-        Account account = Objects.requireNonNull(accounts.get(user));
-        if (reads.isDue(user) || account.readBy.compareTo(first) >= 0) {
+    private void update(Account account, Map<Subject, Policy> ofGroups, Version first) {
+        if (reads.isDue(account.user) || account.readBy.compareTo(first) >= 0) {
             // Its row and these policies may be of different moments.
-            reads.readAgain(user, false);
+            reads.readAgain(account.user, false);
         } else {
             User former = account.row;
             account.row = former.with(ofGroups);
@@ -199,9 +186,9 @@ public final class Logins implements AutoCloseable {
     }
 
     private Account enter(Login login) {
-        Account account = accounts.computeIfAbsent(login.user, first -> new Account());
+        Account account = accounts.computeIfAbsent(login.user, Account::new);
         login.account = account;
-        login.link = account.logins.add(login);
+        account.logins = Chain.add(account.logins, login);
         return account;
     }
 
@@ -218,7 +205,7 @@ public final class Logins implements AutoCloseable {
             if (error != null) {
                 fail(login, error);
             } else {
-                login.firstRead.complete(account.row);
+                login.onFirstRead(account.row);
                 judge(login, account);
             }
         });
@@ -253,18 +240,6 @@ public final class Logins implements AutoCloseable {
         thread.after(times.round, this::stepRound);
     }
 
-    private void setRow(String user, Account account, User row) {
-        for (Subject group : account.row.groups()) {
-            members.computeIfPresent(group, (same, users) -> users.remove(user) && users.isEmpty() ? null : users);
-        }
-        account.row = row;
-        for (Subject group : row.groups()) {
-            if (!group.equals(Subject.ALL)) {
-                members.computeIfAbsent(group, first -> new HashSet<>()).add(user);
-            }
-        }
-    }
-
     private void onAnswer(List<String> users, List<User> rows) {
         Map<String, User> former = new HashMap<>();
         for (int i = 0; i < users.size(); i++) {
@@ -275,7 +250,7 @@ public final class Logins implements AutoCloseable {
             account.readBy = latestRead.get();
             if (!account.row.equals(rows.get(i))) {
                 former.put(users.get(i), account.row);
-                setRow(users.get(i), account, rows.get(i));
+                members.setRow(account, rows.get(i));
             }
         }
         if (!former.isEmpty()) {
@@ -286,7 +261,7 @@ public final class Logins implements AutoCloseable {
 
     private void judgeAll(Account account, User former) {
         boolean lostARole = !account.row.roles().containsAll(former.roles());
-        for (Login login : account.logins.copy()) {
+        for (Login login : Chain.copy(account.logins)) {
             if (lostARole && login.grant != null) {
                 refuse(login, Verdict.BAD_USER);
             } else if (login.firstRead.isDone()) {
@@ -349,7 +324,7 @@ public final class Logins implements AutoCloseable {
         if (match.isEmpty() && needsNoMatch) {
             login.isExternal = true;
             login.rights = Rights.UNCHECKED;
-            login.verdict.complete(Verdict.UNKNOWN_USER);
+            login.onVerdict(Verdict.UNKNOWN_USER);
         } else if (match.isEmpty() && (login.kind != Kind.ENABLED || row.state() != User.State.ENABLED)) {
             refuse(login, Verdict.BAD_USER);
         } else if (login.clientId != null && !row.mayUse(login.clientId)) {
@@ -365,14 +340,13 @@ public final class Logins implements AutoCloseable {
                         (old, more) -> new Use(old.logins + more.logins, next));
             }
             grant(login, next);
-            login.verdict.complete(Verdict.ACCEPTED);
+            login.onVerdict(Verdict.ACCEPTED);
         }
     }
 
     private void grant(Login login, Login.Grant next) {
         Login.Listener listener = login.listener;
         if (!next.equals(login.grant)) {
-            login.rights = next.row().rights(login.user, login.clientId);
             login.grant = next;
             login.isExternal = false;
             if (listener != null && login.verdict.isDone()) {
@@ -394,11 +368,13 @@ public final class Logins implements AutoCloseable {
             login.rights = Objects.requireNonNull(accounts.get(login.user)).row.rights(login.user, login.clientId);
         } else if (listener != null) {
             login.rights = Rights.NONE;
+        } else {
+            login.rights = login.computeRights();
         }
         remove(login);
         login.grant = null;
         login.isExternal = false;
-        login.verdict.complete(why);
+        login.onVerdict(why);
         if (listener != null) {
             listener.onRevoked();
         }
@@ -410,17 +386,16 @@ public final class Logins implements AutoCloseable {
         if (account == null) {
             return;
         }
-        Objects.requireNonNull(login.link).remove();
+        account.logins = Chain.remove(account.logins, login);
         login.account = null;
-        login.link = null;
         if (login.grant != null && login.isFoundByPassword()) {
             inUse.computeIfPresent(
                     new PasswordInUse(login.user, login.password),
                     (text, use) -> use.logins == 1 ? null : new Use(use.logins - 1, use.latest));
         }
-        if (account.logins.isEmpty()) {
+        if (account.logins == null) {
             accounts.remove(login.user);
-            setRow(login.user, account, User.MISSING);
+            members.setRow(account, User.MISSING);
             reads.cancel(login.user);
         }
     }

@@ -11,7 +11,6 @@ import io.twinlog.broker.policy.Subject;
 import io.twinlog.broker.policy.TopicPattern;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Row;
-import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
@@ -171,10 +170,6 @@ public final class Policies {
     /** Whether every user has only the topics that are allowed to it. */
     public boolean confineAll(Twinlog db) {
         return read(db.get(table, key(Subject.ALL))).confines();
-    }
-
-    RowStep get(Steps steps, Subject subject) {
-        return steps.get(table, key(subject));
     }
 
     private static Columns key(Subject subject) {

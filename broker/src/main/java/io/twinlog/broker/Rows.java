@@ -57,8 +57,13 @@ final class Rows {
 
     /** The items of a list with commas. */
     static List<String> items(@Nullable String list) {
-        List<String> items = new ArrayList<>(2);
-        for (String item : (list == null ? "" : list).split(",", -1)) {
+        if (list == null || list.isBlank()) {
+            return List.of();
+        } else if (list.indexOf(',') < 0) {
+            return List.of(list.strip());
+        }
+        List<String> items = new ArrayList<>();
+        for (String item : list.split(",", -1)) {
             if (!item.isBlank()) {
                 items.add(item.strip());
             }

@@ -74,12 +74,18 @@ record User(
         return new User(state, passwords, roles, tenant, clientIds, Map.copyOf(all));
     }
 
-    List<Subject> groups() {
-        return groupsOf(roles, tenant);
+    /** Another user of the same groups. */
+    User with(String name, List<PasswordHash> ownPasswords, Policy own) {
+        Map<Subject, Policy> all = policies;
+        if (!own.equals(Policy.NONE)) {
+            all = new HashMap<>(policies);
+            all.put(Subject.user(name), own);
+        }
+        return new User(state, ownPasswords, roles, tenant, clientIds, Map.copyOf(all));
     }
 
-    /** The subjects whose policies a user shares with others. */
-    static List<Subject> groupsOf(Set<String> roles, @Nullable String tenant) {
+    /** The subjects whose policies it shares with other users. */
+    List<Subject> groups() {
         List<Subject> groups = new ArrayList<>();
         groups.add(Subject.ALL);
         roles.forEach(role -> groups.add(Subject.role(role)));

@@ -2,6 +2,10 @@ package io.twinlog.broker;
 
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.client.Terms.arg;
+import static io.twinlog.client.Terms.equal;
+import static io.twinlog.client.Terms.not;
+import static io.twinlog.client.Terms.value;
 import static io.twinlog.protocol.ColumnType.BOOL;
 import static io.twinlog.protocol.ColumnType.STRING;
 
@@ -21,7 +25,9 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.program.Program;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,11 +39,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The disk table of users. */
 public final class Users {
@@ -60,6 +69,7 @@ public final class Users {
     private final LoadingCache<Row, Policy> groupPolicies;
 
     private final AtomicReference<Version> latestRead = new AtomicReference<>(Version.ZERO);
+    private final Map<Size, Query> queries = new ConcurrentHashMap<>();
     private volatile Set<Subject> likelyGroups = Set.of(Subject.ALL);
 
     /** @param tables what the tables' names start with */
@@ -110,14 +120,11 @@ public final class Users {
      * neither. So its groups are guessed, and it is read again if the guess was short.
      */
     private CompletableFuture<List<User>> find(Twinlog db, List<String> names, Set<Subject> groups) {
-        Batch batch = new Batch(names, groups);
-        return CompletableFuture.completedFuture(batch.steps)
-                .thenCompose(all -> db.reads().runAsync(Prepared.once(all.toProgram()), Arguments.none()))
-                .thenCompose(result -> {
-                    latestRead.accumulateAndGet(result.version(), BinaryOperator.maxBy(Version::compareTo));
-                    List<User> users = batch.usersIn(result);
+        return CompletableFuture.completedFuture(names)
+                .thenCompose(all -> new Batch(all, groups).read(db))
+                .thenCompose(batch -> {
                     if (groups.containsAll(batch.needed)) {
-                        return CompletableFuture.completedFuture(users);
+                        return CompletableFuture.completedFuture(batch.users);
                     }
                     likelyGroups = Stream.concat(batch.needed.stream(), likelyGroups.stream())
                             .distinct()
@@ -150,69 +157,120 @@ public final class Users {
                                 Stream.concat(first.stream(), second.stream()).toList());
     }
 
+    private record Size(int users, int groups) {}
+
+    /** Its arguments are the subject of each group, and then the name and the subject of each user, or two nulls. */
+    private final class Query {
+        final List<RowStep> groups = new ArrayList<>();
+        final List<RowStep> rows = new ArrayList<>();
+        final List<RowStep> ownPolicies = new ArrayList<>();
+        final Prepared program;
+
+        Query(Size size, Function<Program, Prepared> prepare) {
+            Steps steps = new Steps();
+            for (int i = 0; i < size.users; i++) {
+                int name = size.groups + 2 * i;
+                steps.when(not(equal(arg(name), value(Value.NULL))), () -> {
+                    rows.add(steps.get(table, with("name", arg(name))));
+                    ownPolicies.add(steps.get(policies.table(), with("subject", arg(name + 1))));
+                });
+            }
+            // They come last, so that an error names the table of users if both are gone.
+            for (int i = 0; i < size.groups; i++) {
+                groups.add(steps.get(policies.table(), with("subject", arg(i))));
+            }
+            program = prepare.apply(steps.toProgram());
+        }
+    }
+
+    /** The columns that many users have in common, as they are written. */
+    private record Profile(
+            @Nullable String roles,
+            @Nullable String tenant,
+            @Nullable String clientIds) {}
+
     /** One read of some users, their own policies, and those of some groups. */
     private final class Batch {
-        final Steps steps = new Steps();
+        final List<User> users = new ArrayList<>();
         /** The groups that the users have turned out to be in. */
         final Set<Subject> needed = new LinkedHashSet<>();
 
-        private final List<RowStep> rows = new ArrayList<>();
-        private final List<RowStep> ownPolicies = new ArrayList<>();
-        private final Map<Subject, RowStep> groups = new HashMap<>();
+        private final List<String> names;
+        private final List<Subject> groups;
+        private final Map<Subject, Policy> shared = new HashMap<>();
+        /** Each lacks only passwords and a policy of its own. Its users share its objects. */
+        private final Map<Profile, User> profiles = new HashMap<>();
 
         Batch(List<String> names, Set<Subject> guess) {
-            for (String name : names) {
-                rows.add(steps.get(table, with("name", name)));
-                ownPolicies.add(policies.get(steps, Subject.user(name)));
-            }
-            guess.forEach(group -> groups.put(group, policies.get(steps, group)));
+            this.names = names;
+            this.groups = List.copyOf(guess);
         }
 
-        List<User> usersIn(Result result) {
-            Map<Subject, Policy> shared = new HashMap<>();
-            groups.forEach((group, get) -> result.row(get).ifPresent(row -> shared.put(group, groupPolicies.get(row))));
-            List<User> users = new ArrayList<>();
-            for (int i = 0; i < rows.size(); i++) {
-                Policy own = policies.read(result.row(ownPolicies.get(i)));
-                User user = result.row(rows.get(i))
-                        .map(row -> read(row, own).with(shared))
-                        .orElse(User.MISSING);
-                needed.addAll(user.groups());
-                users.add(user);
+        CompletableFuture<Batch> read(Twinlog db) {
+            Size size = new Size(Integer.highestOneBit(2 * names.size() - 1), groups.size());
+            Query query = groups.size() <= MOST_GUESSES
+                    ? queries.computeIfAbsent(size, first -> new Query(size, Prepared::of))
+                    : new Query(size, Prepared::once);
+            Arguments arguments = new Arguments();
+            groups.forEach(group -> arguments.add(group.key()));
+            names.forEach(name -> arguments.add(name).add(Subject.user(name).key()));
+            for (int i = names.size(); i < size.users; i++) {
+                arguments.add(Value.NULL).add(Value.NULL);
             }
-            return users;
+            return db.reads().runAsync(query.program, arguments).thenApply(result -> take(query, result));
         }
-    }
 
-    private User read(Row row, Policy own) {
-        if (row.isNull("enabled") || !row.getBoolean("enabled")) {
-            return User.DISABLED;
+        private Batch take(Query query, Result result) {
+            latestRead.accumulateAndGet(result.version(), BinaryOperator.maxBy(Version::compareTo));
+            for (int i = 0; i < groups.size(); i++) {
+                Subject group = groups.get(i);
+                result.row(query.groups.get(i)).ifPresent(row -> shared.put(group, groupPolicies.get(row)));
+            }
+            for (int i = 0; i < names.size(); i++) {
+                String name = names.get(i);
+                Policy own = policies.read(result.row(query.ownPolicies.get(i)));
+                users.add(result.row(query.rows.get(i))
+                        .map(row -> userIn(row, name, own))
+                        .orElse(User.MISSING));
+            }
+            return this;
         }
-        Set<String> roles = Set.copyOf(items(row, "roles"));
-        String tenant = Optional.ofNullable(Rows.text(row, TENANT))
-                .filter(name -> !name.isEmpty())
-                .orElse(null);
-        for (Subject group : User.groupsOf(roles, tenant)) {
-            if (group.key().length() > LONGEST_GROUP) {
-                warnings.accept("The user " + Failure.quote(row.getString("name"))
-                        + " is refused, since a role or its tenant has too long a name");
+
+        private User userIn(Row row, String name, Policy own) {
+            if (row.isNull("enabled") || !row.getBoolean("enabled")) {
                 return User.DISABLED;
             }
+            User alike = profiles.computeIfAbsent(
+                    new Profile(text(row, "roles"), Rows.text(row, TENANT), Rows.text(row, CLIENT_IDS)), this::parse);
+            if (alike.state() != User.State.ENABLED) {
+                warnings.accept("The user " + Failure.quote(name)
+                        + " is refused, since a role or its tenant has too long a name");
+                return alike;
+            }
+            return alike.with(name, passwordsIn(row), own);
         }
-        List<ClientIdPattern> clientIds = Rows.items(Rows.text(row, CLIENT_IDS)).stream()
-                .map(ClientIdPattern::parse)
-                .toList();
-        return new User(
-                User.State.ENABLED,
-                passwordsIn(row),
-                roles,
-                tenant,
-                clientIds,
-                own.equals(Policy.NONE) ? Map.of() : Map.of(Subject.user(row.getString("name")), own));
+
+        private User parse(Profile profile) {
+            User user = new User(
+                    User.State.ENABLED,
+                    List.of(),
+                    Set.copyOf(Rows.items(profile.roles)),
+                    "".equals(profile.tenant) ? null : profile.tenant,
+                    Rows.items(profile.clientIds).stream()
+                            .map(ClientIdPattern::parse)
+                            .toList(),
+                    Map.of());
+            List<Subject> own = user.groups();
+            if (own.stream().anyMatch(group -> group.key().length() > LONGEST_GROUP)) {
+                return User.DISABLED;
+            }
+            needed.addAll(own);
+            return user.with(shared);
+        }
     }
 
     private List<PasswordHash> passwordsIn(Row row) {
-        List<String> hashes = items(row, "keyHash");
+        List<String> hashes = Rows.items(text(row, "keyHash"));
         List<PasswordHash> passwords = new ArrayList<>(1);
         for (int i = 0; i < hashes.size() && passwords.size() < MOST_PASSWORDS; i++) {
             PasswordHash.parse(hashes.get(i)).ifPresent(passwords::add);
@@ -222,11 +280,11 @@ public final class Users {
                     + " has an entry that is ignored, since it is no hash of a known form or comes after the first "
                     + MOST_PASSWORDS);
         }
-        return passwords;
+        return List.copyOf(passwords);
     }
 
     /** It fails if the column is gone, which then counts as an outage. */
-    private static List<String> items(Row row, String column) {
-        return Rows.items(row.isNull(column) ? null : row.getString(column));
+    private static @Nullable String text(Row row, String column) {
+        return row.isNull(column) ? null : row.getString(column);
     }
 }

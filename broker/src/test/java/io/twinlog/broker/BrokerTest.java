@@ -16,7 +16,6 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.Waiting;
-import io.twinlog.registry.Owner;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -103,7 +102,7 @@ class BrokerTest {
         Client second = admit(broker("b2"), "pump", "ada").join();
 
         assertThat(first.closed.join()).isEqualTo(Why.DISPLACED);
-        assertThat(second.connection.displaced()).map(Owner::broker).contains("b1");
+        assertThat(second.connection.displacedOn()).contains("b1");
         Instant time = Instant.ofEpochMilli(second.connection.resumption().connectedAt());
         Device listed = new Device("pump", "b2", second.connection.id(), "ada", "acme", "10.0.0.7:4000", time);
         assertThat(devices.list()).containsExactly(listed);

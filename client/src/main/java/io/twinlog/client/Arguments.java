@@ -82,6 +82,12 @@ public final class Arguments {
         return this;
     }
 
+    /** Adds the values that {@link #encode} gave. */
+    public Arguments addEncoded(byte[] values) {
+        encoded.writeRaw(values);
+        return this;
+    }
+
     /** A copy with no spare room, for keeping. */
     public Arguments copy() {
         return new Arguments(encoded.size()).addAll(this);
@@ -101,7 +107,8 @@ public final class Arguments {
         return count;
     }
 
-    byte[] encode() {
+    /** The values as one array, which is the smallest way to keep them. */
+    public byte[] encode() {
         return encoded.toByteArray();
     }
 }

@@ -23,7 +23,7 @@ final class Admitting {
 
     private final Registry registry;
     private final String clientId;
-    private final Arguments arguments;
+    private final byte[] arguments;
     private final Listener listener;
     private final boolean yields;
     private final @Nullable Claimant claimant;
@@ -60,7 +60,7 @@ final class Admitting {
         this.claimant = arrival.claimant;
         this.admit = yields ? registry.programs.admitIfFree : registry.programs.admit;
         this.clientId = clientId;
-        this.arguments = arguments.copy();
+        this.arguments = arguments.encode();
         this.listener = listener;
         this.seen = arrival.seen;
         this.askedAt = registry.threads.now();
@@ -85,7 +85,7 @@ final class Admitting {
         Term during = registration.term();
         Arguments all = registration
                 .arguments(during, positionIn(during, seen), positionIn(during, beganBy))
-                .addAll(arguments);
+                .addEncoded(arguments);
         Twinlog db = tries++ == 0 && answerNanos == registry.timeoutNanos
                 ? during.db
                 : forTheTimeLeft(during.db, answerNanos);

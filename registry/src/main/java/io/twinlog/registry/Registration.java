@@ -37,7 +37,7 @@ public final class Registration {
     private final @Nullable Claimant claimant;
     private final Listener listener;
     /** The caller's, if putting its rows back needs them. */
-    private final @Nullable Arguments kept;
+    private final byte @Nullable [] kept;
 
     // Connections sets these before the admission is sent.
     long number;
@@ -88,7 +88,7 @@ public final class Registration {
             boolean yields,
             @Nullable Claimant claimant,
             Listener listener,
-            Arguments arguments) {
+            byte[] arguments) {
         this.registry = registry;
         this.clientId = clientId;
         this.yields = yields;
@@ -325,7 +325,7 @@ public final class Registration {
         Value position = Value.of(admittedInEpoch == during.lease.epoch() ? admittedAtPosition : 0);
         Arguments arguments = arguments(during, position, rank(yields));
         Programs.Restoration restoration = restorationIn(during);
-        during.db.run(restoration.program, kept == null ? arguments : arguments.addAll(kept), (result, error) -> {
+        during.db.run(restoration.program, kept == null ? arguments : arguments.addEncoded(kept), (result, error) -> {
             noteWritable(error);
             if (error != null && Trouble.isAbort(error, Programs.YIELDS)) {
                 overruleLater();

@@ -182,7 +182,7 @@ public final class Registry implements AutoCloseable {
      */
     public CompletableFuture<Registration> resumeAsync(Standing standing, Arguments arguments, Listener listener) {
         Registration resumed = new Registration(
-                this, standing.clientId(), standing.wantedAFreeId(), standing.claimant(), listener, arguments.copy());
+                this, standing.clientId(), standing.wantedAFreeId(), standing.claimant(), listener, arguments.encode());
         resumed.resumedId = standing.connection();
         Registration earlier;
         TwinlogException refusal;

@@ -13,20 +13,20 @@ record DigestHash(Digest digest, String text) implements PasswordHash {
     static DigestHash of(byte[] password, byte[] salt) {
         MessageDigest sum = Digest.SHA256.create();
         sum.update(salt);
-        return of(Digest.SHA256, HEX.formatHex(salt), "", HEX.formatHex(sum.digest(password)));
+        String hash = HEX.formatHex(sum.digest(password));
+        return new DigestHash(Digest.SHA256, Digest.SHA256.label() + ":" + HEX.formatHex(salt) + "::" + hash);
     }
 
-    private static DigestHash of(Digest digest, String prefix, String suffix, String hash) {
-        return new DigestHash(digest, digest.label() + ":" + prefix + ":" + suffix + ":" + hash);
-    }
-
-    static DigestHash parse(String[] fields) {
+    static DigestHash parse(String text, String[] fields) {
         if (fields.length == 1) {
             return new DigestHash(Digest.SHA256, hex(fields[0], 32, 32));
         }
         HashFields.require(fields.length == 4);
         Digest digest = Digest.named(fields[0]);
-        return of(digest, hex(fields[1], 0, 128), hex(fields[2], 0, 128), hex(fields[3], digest.bytes, digest.bytes));
+        hex(fields[1], 0, 128);
+        hex(fields[2], 0, 128);
+        hex(fields[3], digest.bytes, digest.bytes);
+        return new DigestHash(digest, text);
     }
 
     @Override

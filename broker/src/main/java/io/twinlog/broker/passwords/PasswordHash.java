@@ -32,7 +32,8 @@ public sealed interface PasswordHash permits DigestHash, Pbkdf2Hash, BcryptHash,
             } else if (lower.startsWith(Pbkdf2Hash.PREFIX)) {
                 return Optional.of(Pbkdf2Hash.parse(fields));
             }
-            return Optional.of(fields[0].equals(Argon2Hash.NAME) ? Argon2Hash.parse(fields) : DigestHash.parse(fields));
+            return Optional.of(
+                    fields[0].equals(Argon2Hash.NAME) ? Argon2Hash.parse(fields) : DigestHash.parse(lower, fields));
         } catch (IllegalArgumentException malformed) {
             return Optional.empty();
         }
