@@ -28,17 +28,12 @@ final class ExpressionReader {
 
     private final Map<String, NamedStep> steps = new HashMap<>();
     private final List<Value> arguments = new ArrayList<>();
-    private final List<Literal> literals = new ArrayList<>();
 
     /** Null unless a filter of its rows is being read. */
     private @Nullable Table filtered;
 
     List<Value> arguments() {
         return arguments;
-    }
-
-    List<Literal> literals() {
-        return literals;
     }
 
     void declare(Input name, int stepNumber, Table table) {
@@ -50,16 +45,15 @@ final class ExpressionReader {
         }
     }
 
-    Expression argument(Input place, Literal.Kind kind) {
-        arguments.add(kind.read(place));
-        literals.add(new Literal(place, kind));
+    Expression argument(Value value) {
+        arguments.add(value);
         Failure.checkLimit(arguments.size(), Limits.ARGUMENTS, "values in a transaction");
         return new Expression.Argument(arguments.size() - 1);
     }
 
     Expression expression(Input input, @Nullable ColumnType type) {
         if (!isExpression(input)) {
-            return argument(input, new Literal.Kind(type, false));
+            return argument(ValueJson.read(input, type));
         }
         String operator = input.onlyField(OPERATORS);
         Input operand = input.field(operator);
