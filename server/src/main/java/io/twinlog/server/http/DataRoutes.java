@@ -9,9 +9,9 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.JsonTransactions;
-import io.twinlog.server.json.ProgramCache;
 import io.twinlog.server.json.ResultWriter;
 import io.twinlog.server.json.SchemaJson;
+import io.twinlog.server.json.Templates;
 import io.twinlog.server.json.WatchLines;
 import java.time.Duration;
 import java.util.List;
@@ -20,7 +20,7 @@ import java.util.function.Function;
 
 /** The routes for tables, transactions, leases and watches. */
 final class DataRoutes {
-    private final ProgramCache programs = new ProgramCache();
+    private final Templates templates = new Templates();
 
     /** A write that is no transaction. It yields its answer. */
     private interface Write {
@@ -77,7 +77,7 @@ final class DataRoutes {
     private CompletableFuture<HttpAnswer> transact(HttpCall call) {
         Caller caller = call.caller();
         return new JsonTransactions(
-                        caller.untimedClient(), programs, call.content().parser(), caller.deadline(), call.keyed())
+                        caller.untimedClient(), templates, call.content().parser(), caller.deadline(), call.keyed())
                 .run(call.content().body())
                 .thenApply(HttpAnswer::of);
     }

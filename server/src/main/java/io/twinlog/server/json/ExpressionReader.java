@@ -28,12 +28,17 @@ final class ExpressionReader {
 
     private final Map<String, NamedStep> steps = new HashMap<>();
     private final List<Value> arguments = new ArrayList<>();
+    private final List<Literal> literals = new ArrayList<>();
 
     /** Null unless a filter of its rows is being read. */
     private @Nullable Table filtered;
 
     List<Value> arguments() {
         return arguments;
+    }
+
+    List<Literal> literals() {
+        return literals;
     }
 
     void declare(Input name, int stepNumber, Table table) {
@@ -45,15 +50,16 @@ final class ExpressionReader {
         }
     }
 
-    Expression argument(Value value) {
-        arguments.add(value);
+    Expression argument(Input place, Literal.Kind kind) {
+        arguments.add(kind.read(place));
+        literals.add(new Literal(place, kind));
         Failure.checkLimit(arguments.size(), Limits.ARGUMENTS, "values in a transaction");
         return new Expression.Argument(arguments.size() - 1);
     }
 
     Expression expression(Input input, @Nullable ColumnType type) {
         if (!isExpression(input)) {
-            return argument(ValueJson.read(input, type));
+            return argument(input, new Literal.Kind(type, false));
         }
         String operator = input.onlyField(OPERATORS);
         Input operand = input.field(operator);

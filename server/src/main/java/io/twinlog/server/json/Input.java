@@ -1,5 +1,6 @@
 package io.twinlog.server.json;
 
+import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -191,6 +192,15 @@ public final class Input {
             throw expected("an object");
         }
         return node;
+    }
+
+    JsonPointer pointer() {
+        if (parent == null) {
+            return JsonPointer.empty();
+        }
+        return name == null
+                ? parent.pointer().appendIndex(index)
+                : parent.pointer().appendProperty(name);
     }
 
     private String place() {

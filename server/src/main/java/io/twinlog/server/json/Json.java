@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -30,7 +31,9 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 
 /** Strict, bounded parsing, and the writing of whole documents. */
 public final class Json {
@@ -112,6 +115,27 @@ public final class Json {
                 step.throwException();
             }
         }
+    }
+
+    /** Whether valid JSON is in UTF-8, with no byte order mark. */
+    static boolean isPlainUtf8(byte[] json) {
+        return json[0] > 0 && json[1] != 0;
+    }
+
+    /** Where each string, number and word of a {@link #isPlainUtf8 plain} and valid text starts. */
+    static Map<JsonPointer, Integer> scalarStarts(byte[] json) {
+        Map<JsonPointer, Integer> starts = new HashMap<>();
+        try (JsonParser parser = FACTORY.createParser(json)) {
+            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                if (token.isScalarValue()) {
+                    starts.put(parser.getParsingContext().pathAsPointer(), (int)
+                            parser.currentTokenLocation().getByteOffset());
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return starts;
     }
 
     /** An ObjectMapper would do this too, but loading one takes longer than the rest of a short command. */

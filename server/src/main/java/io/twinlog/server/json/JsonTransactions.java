@@ -58,26 +58,26 @@ public final class JsonTransactions {
     }
 
     private final Twinlog client;
-    private final ProgramCache programs;
+    private final Templates templates;
     private final Executor parser;
     private final @Nullable Deadline deadline;
     private final @Nullable Function<Twinlog, KeyedCall> keyed;
 
     /** Each call takes the client's own timeout, unless the request names one. */
     public JsonTransactions(Twinlog client, @Nullable Function<Twinlog, KeyedCall> keyed) {
-        this(client, new ProgramCache(), Runnable::run, null, keyed);
+        this(client, new Templates(), Runnable::run, null, keyed);
     }
 
     /** @param keyed unless it is null, a write runs at most once for the key that this gives it */
     public JsonTransactions(
             Twinlog client,
-            ProgramCache programs,
+            Templates templates,
             Executor parser,
             @Nullable Deadline deadline,
             @Nullable Function<Twinlog, KeyedCall> keyed) {
         this.keyed = keyed;
         this.client = client;
-        this.programs = programs;
+        this.templates = templates;
         this.parser = parser;
         this.deadline = deadline;
     }
@@ -123,7 +123,11 @@ public final class JsonTransactions {
         }
 
         CompletableFuture<Answered> start() {
-            return CompletableFuture.completedFuture(this).thenComposeAsync(Attempt::parseAndSend, parser);
+            Schema schema = client.tables().lastKnownSchema();
+            TransactionRequest known = text == null ? null : templates.find(text, schema);
+            return known != null
+                    ? send(known, schema.revision())
+                    : CompletableFuture.completedFuture(this).thenComposeAsync(Attempt::parseAndSend, parser);
         }
 
         private CompletableFuture<Answered> parseAndSend() {
@@ -142,7 +146,7 @@ public final class JsonTransactions {
             return send(
                     text == null
                             ? TransactionRequest.once(terms, parsed)
-                            : TransactionRequest.of(terms, programs.programFor(parsed.program(), text.length), parsed),
+                            : templates.learn(text, schema, terms, parsed),
                     schema.revision());
         }
 

@@ -4,7 +4,6 @@ import io.twinlog.client.Scan;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
-import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
@@ -27,7 +26,8 @@ public final class ProgramReader {
     private static final List<String> MAY_BE_NULL = List.of("lease", "ttlMs", "then", "else", "reason");
 
     /** @param continued for each scan that goes on from an earlier page, by the number of its step */
-    public record Parsed(Program program, List<Value> arguments, Map<Integer, Scan.Origin> continued) {}
+    public record Parsed(
+            Program program, List<Value> arguments, List<Literal> literals, Map<Integer, Scan.Origin> continued) {}
 
     /** The values of {@code op}, each with the fields that it takes. */
     @SuppressWarnings("ImmutableEnumChecker") // List.of and toList give immutable lists.
@@ -71,12 +71,21 @@ public final class ProgramReader {
     /** Throws a {@link Failure} that names the place. See {@link #dependsOnSchema}. */
     public static Parsed read(Input steps, Schema schema) {
         ProgramReader reader = new ProgramReader(schema);
-        return new Parsed(new Program(steps.list(reader::step)), reader.expressions.arguments(), reader.continued);
+        return new Parsed(
+                new Program(steps.list(reader::step)),
+                reader.expressions.arguments(),
+                reader.expressions.literals(),
+                reader.continued);
     }
 
     /** Whether the same JSON could be free of this error under another schema. */
     public static boolean dependsOnSchema(ErrorCode code) {
         return code == ErrorCode.NO_SUCH_TABLE || code == ErrorCode.NO_SUCH_COLUMN || code == ErrorCode.WRONG_TYPE;
+    }
+
+    /** Whether a null in a field of this name may stand for the field's absence, and so be no value. */
+    static boolean nullMayMeanAbsent(String field) {
+        return MAY_BE_NULL.contains(field);
     }
 
     private Step step(Input given) {
@@ -141,9 +150,7 @@ public final class ProgramReader {
                 table.name(),
                 values,
                 expect == null ? null : columns(expect, table),
-                lease == null
-                        ? null
-                        : expressions.argument(lease.checkText(LeaseId::parse).toValue()),
+                lease == null ? null : expressions.argument(lease, Literal.Kind.LEASE),
                 quiet(step));
     }
 
