@@ -42,6 +42,16 @@ The aim was twice the admissions of 0.2.0, and that has not been shown. Three no
 By the threads' shares, the gateway's own cost fell from about 70 µs a request to about 45, of which about 19 is Java. The whole did not fall. In the two slower runs the compiler was still busy.
 Our guess for the rest is that four clients on each node send smaller batches than one did, so the lock manager wakes more often. Fewer HTTP threads are the next thing to try.
 
+That table measured two changes at once, and we later took it to say that templates gain nothing. So we removed them, and kept only the prepared programs (5c871152), which saved about 300 lines.
+One node then ran 4,000 admissions a second for 20 s, with both builds at the same time on the same busy cores:
+
+| | CPU-seconds for 100,000 |
+| --- | --- |
+| With templates | 19.2; 19.1; 17.4 |
+| Without | 23.1; 25.0; 20.6 |
+
+The guess was wrong, and the templates stay.
+
 ## Memory
 
 HTTP has two pools of its own in the node's budget. Sharing the sessions' pools was the first idea, and it can deadlock: a large body holds the one permit for
