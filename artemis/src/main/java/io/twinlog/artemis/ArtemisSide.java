@@ -47,6 +47,7 @@ final class ArtemisSide {
     private final MQTTProtocolManager manager;
     private final Actor<MqttMessage> queue;
     private volatile CompletableFuture<?> validation = CompletableFuture.completedFuture(false);
+    private volatile boolean hasConnect;
 
     @SuppressWarnings("unchecked")
     ArtemisSide(ActiveMQServer server, SessionLimits limits, MQTTConnection connection, ChannelHandlerContext context) {
@@ -144,6 +145,7 @@ final class ArtemisSide {
         if (entry != null && !isDestroyed(connection)) {
             // The client's keep-alive time counts from here.
             entry.lastCheck = System.currentTimeMillis();
+            hasConnect = true;
             queue.act(connect);
         }
     }
@@ -181,18 +183,24 @@ final class ArtemisSide {
             limits.givePlaceUp(connection);
             return CompletableFuture.failedFuture(e);
         }
-        return CompletableFuture.completedFuture(true)
-                .thenApplyAsync(
-                        told -> {
-                            // The handler does the same on another thread, and does not say when. The second of the two
-                            // does nothing.
-                            try {
-                                connection.fail(new ActiveMQRemoteDisconnectException());
-                            } finally {
-                                limits.givePlaceUp(connection);
-                            }
-                            return true;
-                        },
-                        server.getThreadPool());
+        if (!hasConnect) {
+            limits.givePlaceUp(connection);
+            return CompletableFuture.completedFuture(true);
+        }
+        return CompletableFuture.completedFuture(true).thenApplyAsync(told -> endSession(), server.getThreadPool());
+    }
+
+    /**
+     * The handler does the same on another thread, and does not say when. The second of the two does nothing. Failing the whole
+     * connection would also hold this thread until the socket's own had got to the close.
+     */
+    private boolean endSession() {
+        try {
+            ActiveMQRemoteDisconnectException closed = new ActiveMQRemoteDisconnectException();
+            connection.getFailureListeners().forEach(listener -> listener.connectionFailed(closed, false));
+        } finally {
+            limits.givePlaceUp(connection);
+        }
+        return true;
     }
 }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.Logins;
 import io.twinlog.broker.policy.Rights;
@@ -21,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
+import org.apache.activemq.artemis.core.remoting.impl.netty.NettyConnection;
 import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +38,14 @@ final class ConnectionLogins {
     /** It leaves a client the time to ask for a session, and to hear why it gets none. */
     private static final Executor AFTER_A_REFUSAL = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
 
+    private static final AttributeKey<OfMqtt> OF_MQTT = AttributeKey.valueOf(ConnectionLogins.class, "login");
+
+    private record OfMqtt(ConnectionLogins broker, Login login) {}
+
     private final Logins logins;
     private final BlockingLogins blocking;
     private final SecurityCaches caches;
     private final Consumer<Login> onNewRights;
-    private final Cache<RemotingConnection, Login> ofMqtt =
-            Caffeine.newBuilder().weakKeys().build();
     /** Each connection keeps its own alive, as a listener. */
     private final Cache<RemotingConnection, Tracked> ofOtherProtocols =
             Caffeine.newBuilder().weakKeys().weakValues().build();
@@ -53,8 +58,21 @@ final class ConnectionLogins {
     }
 
     /** An MQTT connection's login is opened and ended by its {@link Turnstile}. */
-    void note(MQTTConnection connection, Login login) {
-        ofMqtt.put(connection, login);
+    void note(Channel socket, Login login) {
+        socket.attr(OF_MQTT).set(new OfMqtt(this, login));
+    }
+
+    private @Nullable Login ofMqtt(@Nullable RemotingConnection connection) {
+        OfMqtt noted = connection instanceof MQTTConnection mqtt
+                        && mqtt.getTransportConnection() instanceof NettyConnection netty
+                ? netty.getNettyChannel().attr(OF_MQTT).get()
+                : null;
+        return noted != null && equals(noted.broker) ? noted.login : null;
+    }
+
+    /** Whether it is one of this broker's. */
+    boolean knows(@Nullable RemotingConnection connection) {
+        return ofMqtt(connection) != null || (connection != null && ofOtherProtocols.getIfPresent(connection) != null);
     }
 
     void track(RemotingConnection ofAnotherProtocol) {
@@ -67,12 +85,11 @@ final class ConnectionLogins {
     /** For the login module. Only a connection that has a check of its own may go by a password that is in use. */
     Optional<Set<String>> roles(String user, String password, @Nullable RemotingConnection connection)
             throws TimeoutException {
-        Login mqtt = connection == null ? null : ofMqtt.getIfPresent(connection);
+        Login mqtt = ofMqtt(connection);
         if (mqtt != null && mqtt.isExternal()) {
             return Optional.empty();
         }
-        boolean isChecked = mqtt != null || (connection != null && ofOtherProtocols.getIfPresent(connection) != null);
-        Optional<Set<String>> inUse = isChecked ? logins.rolesInUse(user, password) : Optional.empty();
+        Optional<Set<String>> inUse = knows(connection) ? logins.rolesInUse(user, password) : Optional.empty();
         try {
             return inUse.isPresent() ? inUse : blocking.check(user, password);
         } catch (TimeoutException outage) {
@@ -98,7 +115,7 @@ final class ConnectionLogins {
 
     /** The login that a session of this user goes by. */
     Optional<Login> loginOf(RemotingConnection connection, @Nullable String user) {
-        return Optional.ofNullable(ofMqtt.getIfPresent(connection))
+        return Optional.ofNullable(ofMqtt(connection))
                 .or(() -> Optional.ofNullable(ofOtherProtocols.getIfPresent(connection))
                         .flatMap(tracked -> tracked.loginOf(user)));
     }

@@ -1,5 +1,7 @@
 package io.twinlog.artemis;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import javax.security.auth.Subject;
@@ -15,8 +17,17 @@ record Credentials(
         String password,
         Optional<Set<String>> roles,
         @Nullable ConnectionLogins checkedBy) {
-    static Set<Credentials> in(@Nullable Subject subject) {
-        return subject == null ? Set.of() : subject.getPrivateCredentials(Credentials.class);
+    static List<Credentials> in(@Nullable Subject subject) {
+        List<Credentials> found = new ArrayList<>(1);
+        if (subject != null) {
+            // Asking for them by class would hash each, in every sweep of Artemis's cache.
+            for (Object credential : subject.getPrivateCredentials().toArray()) {
+                if (credential instanceof Credentials given) {
+                    found.add(given);
+                }
+            }
+        }
+        return found;
     }
 
     @Override

@@ -120,7 +120,7 @@ final class HeldPackets {
         if (discarded) {
             bytes.release();
         } else if (fits || !holds) {
-            decoder.decode(bytes, reader);
+            decode(bytes, reader);
             take(size);
         } else {
             try {
@@ -133,6 +133,16 @@ final class HeldPackets {
         sentAhead += size;
         sinceLastLook += size;
         pauseIfFull();
+    }
+
+    private void decode(ByteBuf bytes, Consumer<MqttMessage> reader) {
+        for (MqttMessage packet : decoder.decode(bytes)) {
+            if (discarded) {
+                ReferenceCountUtil.release(packet);
+            } else {
+                reader.accept(packet);
+            }
+        }
     }
 
     void add(MqttMessage packet) {
@@ -228,7 +238,7 @@ final class HeldPackets {
         try {
             boolean isBusy = readerIsBusy.getAsBoolean();
             if (!isBusy) {
-                decoder.decode(overflow.file.next(), reader);
+                decode(overflow.file.next(), reader);
             }
             var unused = after(isBusy ? 1 : 0).thenRun(() -> replayFile(reader, readerIsBusy, done));
         } catch (IOException | RuntimeException | OutOfMemoryError e) {

@@ -11,10 +11,19 @@ import org.apache.activemq.artemis.core.server.ActiveMQServer;
 record SecurityCaches(ActiveMQServer server) {
     /** Otherwise a connection that was closed for a lost role could come back, and subscribe with it for good. */
     void forget(Set<String> users) {
-        forgetLogins(entry -> Credentials.in(entry.getB()).stream().anyMatch(given -> users.contains(given.user())));
+        forgetLogins(entry -> isOfAny(entry.getB(), users));
         if (server.getSecurityStore() instanceof SecurityStoreImpl security) {
             security.invalidateAuthorizationCache();
         }
+    }
+
+    private static boolean isOfAny(Subject subject, Set<String> users) {
+        for (Credentials given : Credentials.in(subject)) {
+            if (users.contains(given.user())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A denial may be older than the user, or date from an outage. Returns whether there was any. */

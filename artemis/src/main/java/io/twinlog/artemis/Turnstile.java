@@ -162,20 +162,25 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
 
     /** Goes on with the admission on the connection's thread, unless it has ended meanwhile. */
     private <T> void then(CompletableFuture<T> step, Consumer<T> next) {
-        var unused = step.thenAcceptAsync(
-                        value -> {
-                            if (state == State.ADMITTING) {
-                                next.accept(value);
-                            }
-                        },
-                        context().executor())
-                .whenCompleteAsync(
-                        (done, error) -> {
-                            if (error != null && state == State.ADMITTING) {
-                                refuseFor(error);
-                            }
-                        },
-                        context().executor());
+        if (step.isDone()) {
+            goOn(step, next);
+        } else {
+            var unused = step.whenComplete((value, error) -> onItsThread(() -> goOn(step, next)));
+        }
+    }
+
+    private <T> void goOn(CompletableFuture<T> done, Consumer<T> next) {
+        try {
+            if (state == State.ADMITTING) {
+                next.accept(done.join());
+            }
+        } catch (RuntimeException | LinkageError | OutOfMemoryError error) {
+            onItsThread(() -> {
+                if (state == State.ADMITTING) {
+                    refuseFor(error);
+                }
+            });
+        }
     }
 
     private void checkUser() {
@@ -185,7 +190,7 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
             own.confirmClosed();
             return own.release();
         });
-        store.connectionLogins.note(artemis.connection, own.login());
+        store.connectionLogins.note(context().channel(), own.login());
         then(own.checked(), accepted -> then(ticket.await(Intake.Step.VETTING), unused -> askArtemis(own)));
     }
 

@@ -1,7 +1,5 @@
 package io.twinlog.artemis;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.mqtt.MqttDecoder;
@@ -11,7 +9,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
-import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
@@ -42,10 +39,6 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
 
     /** For the login module, which JAAS makes anew for each login. */
     private static final Set<TwinlogPlugin> RUNNING = new CopyOnWriteArraySet<>();
-
-    /** Tells the login module which of the JVM's brokers asks. They may use different clusters. */
-    private static final Cache<RemotingConnection, Store> STORES =
-            Caffeine.newBuilder().weakKeys().weakValues().build();
 
     private Map<String, String> properties = Map.of();
     private @Nullable Settings settings;
@@ -133,9 +126,6 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     @Override
     public void afterCreateConnection(RemotingConnection connection) {
         Store open = store;
-        if (open != null) {
-            STORES.put(connection, open);
-        }
         if (!(connection instanceof MQTTConnection mqtt)) {
             if (open != null) {
                 open.connectionLogins.track(connection);
@@ -242,9 +232,16 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
 
     /** The store of the connection's broker. For a login with none, that of the oldest running plugin whose tables have this name. */
     static Optional<Store> storeOf(String tables, @Nullable RemotingConnection connection) {
-        Stream<Store> own = Stream.ofNullable(connection == null ? null : STORES.getIfPresent(connection));
-        return Stream.concat(own, RUNNING.stream().flatMap(plugin -> Stream.ofNullable(plugin.store)))
-                .filter(store -> store.hasTables(tables))
-                .findFirst();
+        Store oldest = null;
+        for (TwinlogPlugin plugin : RUNNING) {
+            Store open = plugin.store;
+            if (open != null && open.hasTables(tables)) {
+                if (open.connectionLogins.knows(connection)) {
+                    return Optional.of(open);
+                }
+                oldest = oldest == null ? open : oldest;
+            }
+        }
+        return Optional.ofNullable(oldest);
     }
 }

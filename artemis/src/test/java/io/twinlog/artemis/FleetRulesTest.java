@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.Channel;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
@@ -27,11 +28,13 @@ import io.twinlog.protocol.Version;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
@@ -53,6 +56,7 @@ import org.apache.activemq.artemis.core.config.Configuration;
 import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
 import org.apache.activemq.artemis.core.config.impl.SecurityConfiguration;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
+import org.apache.activemq.artemis.core.remoting.impl.netty.NettyConnection;
 import org.apache.activemq.artemis.core.security.Role;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.ActiveMQServers;
@@ -532,6 +536,32 @@ class FleetRulesTest {
         }
 
         assertThat(db.get("fleet_sessions", with("client", "asleep"))).isPresent();
+    }
+
+    @Test
+    void aCloseHoldsNoThreadOfThePoolWhileItsSocketsThreadIsBusy() throws Exception {
+        device(east, "closing", "office", true);
+        Channel socket = ((NettyConnection) MQTTStateManager.getInstance(east.server)
+                        .getConnectedClient("closing")
+                        .getTransportConnection())
+                .getNettyChannel();
+        CompletableFuture<Boolean> idle = new CompletableFuture<>();
+        socket.eventLoop().execute(() -> {
+            var unused = socket.close();
+            socket.eventLoop().execute(idle::join);
+        });
+        try {
+            await(() -> {
+                assertThat(Thread.getAllStackTraces().entrySet())
+                        .filteredOn(thread -> thread.getKey().getName().endsWith("(activemq-east)"))
+                        .as("the threads of the pool")
+                        .isNotEmpty()
+                        .noneMatch(thread -> Arrays.toString(thread.getValue()).contains("awaitUninterruptibly"));
+                return db.get("fleet_clients", with("id", "closing")).isEmpty();
+            });
+        } finally {
+            idle.complete(true);
+        }
     }
 
     @Test
