@@ -1,11 +1,13 @@
 package io.twinlog.cli;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.json.Input;
 import io.twinlog.server.json.WatchLines;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -13,8 +15,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(description = "Print a table's changes as they commit, as JSON lines.")
 final class WatchCommand extends ClientCommand {
-    @Parameters(paramLabel = "TABLE")
-    String table = "";
+    @Parameters(paramLabel = "TABLE", arity = "1..*", split = ",", description = "One table, or several disk tables.")
+    List<String> tables = List.of();
 
     @Option(names = "--prefix", paramLabel = "COLUMN=VALUE", description = "Only rows with these leading key columns.")
     @Nullable
@@ -26,16 +28,25 @@ final class WatchCommand extends ClientCommand {
 
     @Override
     int run(Twinlog db) throws IOException, InterruptedException {
-        Input key = prefix == null
-                ? null
-                : TextValues.toObject(prefix, db.tables().schema().table(table));
-        try (WatchLines lines = WatchLines.open(db, table, key, after == null ? null : Version.parse(after))
-                .join()
-                .waitingOutOutages()) {
+        try (WatchLines lines =
+                open(db, after == null ? null : Version.parse(after)).join().waitingOutOutages()) {
             while (lines.writeNext(out)) {
                 flush();
             }
         }
         return ExitCodes.FAILED;
+    }
+
+    private CompletableFuture<WatchLines> open(Twinlog db, @Nullable Version start) {
+        if (tables.size() > 1 && prefix != null) {
+            throw ErrorCode.BAD_REQUEST.failure("a watch of several tables takes no --prefix");
+        } else if (tables.size() > 1) {
+            return WatchLines.open(db, tables, start);
+        }
+        String table = tables.getFirst();
+        Input key = prefix == null
+                ? null
+                : TextValues.toObject(prefix, db.tables().schema().table(table));
+        return WatchLines.open(db, table, key, start);
     }
 }

@@ -133,7 +133,9 @@ record Calls(
         } catch (TwinlogException e) {
             return CompletableFuture.failedFuture(e);
         }
-        boolean hasEffect = !(command instanceof Command.ReadSchema || command instanceof Command.RenewLease);
+        boolean hasEffect = !(command instanceof Command.ReadSchema
+                || command instanceof Command.ReadChanges
+                || command instanceof Command.RenewLease);
         return call(command, null, hasEffect, terms());
     }
 

@@ -4,6 +4,7 @@ import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StepResult;
+import io.twinlog.protocol.Version;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,15 @@ public final class Reads {
             throw TwinlogException.of(ErrorCode.BAD_REQUEST, "a read's program has a step that writes");
         }
         return new Command.Read(program.statement.inline(), arguments.encode(), stale);
+    }
+
+    /** The version that a read would have now. */
+    public Version version() {
+        return calls.await(this::versionAsync);
+    }
+
+    public CompletableFuture<Version> versionAsync() {
+        return runAsync(Prepared.NOTHING, Arguments.none()).thenApply(Result::version);
     }
 
     public Optional<Row> get(String table, Columns key) {

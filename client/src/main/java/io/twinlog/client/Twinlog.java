@@ -190,6 +190,27 @@ public final class Twinlog implements AutoCloseable {
         return Watch.open(calls, table, prefix, after, new Mailbox(calls.driver()), false, listener);
     }
 
+    /**
+     * Watches disk tables in one stream, which has each transaction whole, once, and under its final version. It polls the
+     * cluster's change log ten times a second.
+     *
+     * @param after null for the changes that follow every transaction acknowledged before this call
+     */
+    public Watch watch(List<String> tables, @Nullable Version after, Consumer<WatchEvent> listener) {
+        return calls.await(() -> watchAsync(tables, after, listener));
+    }
+
+    public CompletableFuture<Watch> watchAsync(
+            List<String> tables, @Nullable Version after, Consumer<WatchEvent> listener) {
+        return Watch.open(calls, tables.stream().distinct().toList(), after, listener);
+    }
+
+    /** For {@code twinlog backup --follow}: the first disk commits after one version and up to another, in its own format. */
+    public CompletableFuture<byte[]> readChangeLogAsync(Version after, Version until) {
+        return calls.call(new Command.ReadChanges(List.of(), List.of(), after, until))
+                .thenApply(Result::encoded);
+    }
+
     /** A local copy of a table, returned once it is whole. */
     public Mirror mirror(String table) {
         return calls.await(() -> mirrorAsync(table, List.of()));

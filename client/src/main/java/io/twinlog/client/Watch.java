@@ -1,43 +1,57 @@
 package io.twinlog.client;
 
+import io.twinlog.client.internal.ClientCore;
 import io.twinlog.client.internal.ColumnNames;
 import io.twinlog.client.internal.Decoding;
 import io.twinlog.client.internal.Subscription;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stream of a table's changes that outlives any node. Its listener gets one event at a time and may block: the
+ * A stream of changes that outlives any node. Its listener gets one event at a time and may block: the
  * stream then pauses, and goes on where it stopped or with a {@link WatchEvent.Gap}.
  */
 public final class Watch implements AutoCloseable {
+    /** What feeds a watch. Only the event thread may start and stop it. */
+    interface Source {
+        void start();
+
+        boolean isFollowing();
+
+        boolean isPaused();
+
+        void stop();
+    }
+
     private final Calls calls;
     private final Mailbox mailbox;
     private final Consumer<WatchEvent> listener;
-    private final Subscription subscription;
+    private final Source source;
     private final CompletableFuture<Watch> started;
     private volatile Version start = Version.ZERO;
     private volatile boolean closed;
 
-    private Watch(Calls calls, Command.Watch what, Mailbox mailbox, boolean eager, Consumer<WatchEvent> listener) {
+    private Watch(Calls calls, Mailbox mailbox, Consumer<WatchEvent> listener, Function<Watch, Source> source) {
         this.calls = calls;
         this.mailbox = mailbox;
         this.listener = listener;
         this.started = calls.promise();
-        this.subscription =
-                new Subscription(what.table(), what.prefix(), what.after(), calls.terms(), eager, new Feed());
+        this.source = source.apply(this);
     }
 
-    /** @param eager whether the listener must hear at once when only the version has moved */
+    /** @param eager whether the listener must hear at once when only the version has moved, or changes were missed */
     static CompletableFuture<Watch> open(
             Calls calls,
             String table,
@@ -48,9 +62,42 @@ public final class Watch implements AutoCloseable {
             Consumer<WatchEvent> listener) {
         Command.Watch what = new Command.Watch(table, List.copyOf(prefix), after);
         Calls.check(what);
-        Watch watch = new Watch(calls, what, mailbox, eager, listener);
-        calls.driver().execute(() -> calls.core().watch(watch.subscription));
-        return watch.started;
+        return new Watch(calls, mailbox, listener, watch -> watch.new Feed(what, eager)).begin();
+    }
+
+    /** Watches several disk tables. */
+    static CompletableFuture<Watch> open(
+            Calls calls, List<String> tables, @Nullable Version after, Consumer<WatchEvent> listener) {
+        if (tables.isEmpty()) {
+            throw TwinlogException.of(ErrorCode.BAD_REQUEST, "a watch needs a table");
+        }
+        return new Watch(
+                        calls,
+                        new Mailbox(calls.driver()),
+                        listener,
+                        watch -> new ChangeFeed(
+                                watch.reader(tables, List.of()),
+                                calls,
+                                after,
+                                watch::onStarted,
+                                watch.started::completeExceptionally))
+                .begin();
+    }
+
+    private CompletableFuture<Watch> begin() {
+        calls.driver().execute(source::start);
+        return started;
+    }
+
+    private ChangeReader reader(List<String> tables, List<Value> prefix) {
+        return new ChangeReader(calls, tables, prefix, mailbox, this::tell);
+    }
+
+    private void onStarted(Version after) {
+        start = after;
+        if (!started.complete(this)) {
+            close();
+        }
     }
 
     /** The version after which the stream began. */
@@ -63,19 +110,19 @@ public final class Watch implements AutoCloseable {
      * cluster, while it is paused for a slow listener, and once it has ended. Silence then does not mean that nothing changes.
      */
     public boolean isFollowing() {
-        return !closed && subscription.isFed(calls.timing());
+        return !closed && source.isFollowing();
     }
 
     /** Whether it waits for listeners, its own or others, to finish with earlier changes. */
     public boolean isPaused() {
-        return !closed && subscription.awaitsRoom();
+        return !closed && source.isPaused();
     }
 
     /** The listener gets no more events, except one that it may be handling now. */
     @Override
     public void close() {
         closed = true;
-        calls.driver().execute(() -> calls.core().watches().cancel(subscription));
+        calls.driver().execute(source::stop);
     }
 
     private void tell(WatchEvent event) {
@@ -99,26 +146,62 @@ public final class Watch implements AutoCloseable {
     private WatchEvent.Changes decode(Reply.Changes batch, ColumnNames names) {
         List<WatchEvent.Change> changes = new ArrayList<>(batch.changes().size());
         for (Reply.Change change : batch.changes()) {
-            changes.add(new WatchEvent.Change(
-                    new Version(batch.through().epoch(), change.position()),
-                    row(names, batch.tableId(), change.key(), change.oldValue()),
-                    row(names, batch.tableId(), change.key(), change.newValue()),
-                    change.cause()));
+            changes.add(decode(change, batch.through().epoch(), batch.tableId(), names));
         }
         return new WatchEvent.Changes(changes, batch.through());
+    }
+
+    static WatchEvent.Change decode(Reply.Change change, long epoch, int tableId, ColumnNames names) {
+        return new WatchEvent.Change(
+                new Version(epoch, change.position()),
+                row(names, tableId, change.key(), change.oldValue()),
+                row(names, tableId, change.key(), change.newValue()),
+                change.cause(),
+                change.timeMillis() == 0 ? null : Instant.ofEpochMilli(change.timeMillis()));
     }
 
     private static @Nullable Row row(ColumnNames names, int tableId, byte[] key, byte @Nullable [] value) {
         return value == null ? null : new Row(tableId, names, new StoredRow(key, value));
     }
 
-    private final class Feed implements Subscription.Listener {
+    private final class Feed implements Source, Subscription.Listener {
+        private final GapFiller filler;
+        private final Subscription subscription;
+
+        Feed(Command.Watch what, boolean eager) {
+            filler = new GapFiller(reader(List.of(what.table()), what.prefix()), this, this::hasNode);
+            subscription = new Subscription(
+                    what.table(), what.prefix(), what.after(), calls.terms(), eager, eager ? this : filler);
+        }
+
+        private boolean hasNode() {
+            return subscription.isFed(calls.timing()) || isPaused();
+        }
+
+        @Override
+        public void start() {
+            calls.core().watch(subscription);
+        }
+
+        @Override
+        public boolean isFollowing() {
+            return subscription.isFed(calls.timing()) && !filler.isFilling();
+        }
+
+        @Override
+        public boolean isPaused() {
+            return subscription.awaitsRoom();
+        }
+
+        @Override
+        public void stop() {
+            calls.core().watches().cancel(subscription);
+            filler.onEnded(ClientCore.CLOSURE);
+        }
+
         @Override
         public void onStarted(Version after) {
-            start = after;
-            if (!started.complete(Watch.this)) {
-                close();
-            }
+            Watch.this.onStarted(after);
         }
 
         @Override

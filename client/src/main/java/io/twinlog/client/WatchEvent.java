@@ -2,6 +2,7 @@ package io.twinlog.client;
 
 import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.Version;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,8 @@ public sealed interface WatchEvent {
     record Changes(List<Change> changes, Version through) implements WatchEvent {}
 
     /**
-     * The epoch changed, and changes from the end of the old one may have been missed. A memory table is now empty; a
-     * disk table keeps its rows. The watch goes on from the start of the new epoch.
+     * The epoch changed, and the watch goes on from the start of the new one. A memory table is now empty, and its last changes
+     * may have been missed. A disk table keeps its rows, and from feature level 5 a {@link Gap} follows if any change was missed.
      */
     record Reset(Version start) implements WatchEvent {}
 
@@ -31,12 +32,18 @@ public sealed interface WatchEvent {
      * One row's change. There is no old row for an insert, and no new one for a delete.
      *
      * @param cause why the row went; null unless it is a delete
+     * @param time of its commit, by the lock manager's clock; null if that wrote no disk table, or came below feature level 5
      */
     record Change(
             Version version,
             @Nullable Row oldRow,
             @Nullable Row newRow,
-            @Nullable DeleteCause cause) {
+            @Nullable DeleteCause cause,
+            @Nullable Instant time) {
+        public Change(Version version, @Nullable Row oldRow, @Nullable Row newRow, @Nullable DeleteCause cause) {
+            this(version, oldRow, newRow, cause, null);
+        }
+
         /** The new row, or for a delete the old one. */
         public Row row() {
             return newRow != null ? newRow : Objects.requireNonNull(oldRow);

@@ -8,6 +8,8 @@ public final class StoreKeys {
     public static final byte ENGINE = 1;
     /** Rows and index entries: this byte, the table's id in four bytes, the key. */
     public static final byte ROWS = 2;
+    /** The change log, from feature level 5. */
+    public static final byte CHANGES = 3;
     /** The store's notes to itself, which differ from node to node and are no part of the replicated state. */
     public static final byte STORE = (byte) 0xff;
 

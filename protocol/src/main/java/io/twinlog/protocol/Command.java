@@ -87,6 +87,18 @@ public sealed interface Command {
      */
     record ReadPastTables(Version at, List<Integer> tableIds, List<String> names) implements Local {}
 
+    /**
+     * From version 5. Reads the first of the disk commits after one version and up to another, which must be committed. The result
+     * is a {@link ChangePage}. With no tables it has all that the commits wrote, in the form that a continuous backup stores.
+     *
+     * @param prefix leading key columns, if there is one table
+     */
+    record ReadChanges(List<String> tables, List<Value> prefix, Version after, Version until) implements Local {
+        public boolean isForBackup() {
+            return tables.isEmpty();
+        }
+    }
+
     /** An operator's request to this node, such as {@code status}. The argument and the result are JSON. */
     record Admin(String action, String argument) implements Local {}
 }

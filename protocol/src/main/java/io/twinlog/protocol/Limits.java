@@ -54,6 +54,7 @@ public final class Limits {
 
     public static final int WATCHES_PER_CONNECTION = 1024;
     public static final int WATCHES_PER_NODE = 32_768;
+    public static final int TABLES_PER_WATCH = 256;
     /** Calls that one client may have sent and not yet had answered. */
     public static final int CALLS_IN_FLIGHT = 65_536;
     /** An interactive transaction loses its locks when its client is silent this long, or after its lifetime. */

@@ -120,15 +120,26 @@ public sealed interface Reply {
     /** From version 4. The changes that follow in this watch were made under these names. */
     record WatchedTable(long sequence, Table table) implements Reply {}
 
-    /** @param cause null unless it is a delete */
+    /**
+     * @param cause null unless it is a delete
+     * @param timeMillis from version 5, that of a disk commit; otherwise zero
+     * @param diskIndex that commit's place in the disk log, if it has a time and comes from the memory log; otherwise zero
+     */
     record Change(
             long position,
             byte[] key,
             byte @Nullable [] oldValue,
             byte @Nullable [] newValue,
-            @Nullable DeleteCause cause) {
+            @Nullable DeleteCause cause,
+            long timeMillis,
+            long diskIndex) {
         public Change(long position, byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue) {
-            this(position, key, oldValue, newValue, null);
+            this(position, key, oldValue, newValue, null, 0, 0);
+        }
+
+        /** As a client of version 4 can read it. */
+        public Change withoutTime() {
+            return timeMillis == 0 ? this : new Change(position, key, oldValue, newValue, cause, 0, 0);
         }
     }
 

@@ -6,8 +6,11 @@ import io.twinlog.launcher.command.ClientOptions;
 import io.twinlog.launcher.command.Progress;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.admin.BackupSource;
 import io.twinlog.server.admin.Operator;
+import io.twinlog.server.backup.ChangeWriter;
+import io.twinlog.server.backup.RestorePlan;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import io.twinlog.server.storage.BackupFile;
@@ -16,6 +19,8 @@ import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -23,6 +28,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -57,14 +63,22 @@ public final class BackupCommand implements Callable<Integer> {
             names = "--to",
             paramLabel = "PATH",
             required = true,
-            description = "The file to make, or - for standard output.")
+            description = "The file to make, or - for standard output. With --follow, a folder.")
     private Path file = Path.of("");
 
+    @Option(
+            names = "--follow",
+            description = "Go on adding each commit to the backup, until stopped. Run it again to continue.")
+    private boolean follow;
+
+    private boolean toStandardOutput;
     private volatile String state = "looking for a node";
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (file.toString().equals("-")) {
+        if (follow) {
+            follow(file);
+        } else if (file.toString().equals("-")) {
             writeToStandardOutput();
         } else if (Files.exists(file)) {
             throw new IOException(file + " exists already");
@@ -76,23 +90,69 @@ public final class BackupCommand implements Callable<Integer> {
         return 0;
     }
 
+    private void follow(Path folder) throws IOException, InterruptedException {
+        if (folder.toString().equals("-")) {
+            throw new IllegalArgumentException("--follow writes to a folder, not to standard output");
+        }
+        try (Twinlog db = client.connect()) {
+            db.tables().schema();
+            if (db.protocolVersion() < Wire.RELEASE_0_6_VERSION) {
+                throw ErrorCode.INCOMPATIBLE.failure("--follow needs feature level 5; finish the upgrade first");
+            }
+            BackupFollower.FullBackups fullBackups = () -> {
+                file = folder.resolve(
+                        Instant.now().truncatedTo(ChronoUnit.MILLIS).toString().replace(":", "")
+                                + RestorePlan.FULL_SUFFIX);
+                report(makeFile(db));
+                return file;
+            };
+            try (ChangeWriter writer = new ChangeWriter(folder, db.clusterId())) {
+                new BackupFollower(db, writer, fullBackups, spec.commandLine().getErr()::println).run();
+            }
+        }
+    }
+
     /** It goes through a temporary file, since another node may have to start again from the beginning. */
     private void writeToStandardOutput() throws IOException, InterruptedException {
         Path folder = Files.createTempDirectory("twinlog-backup");
         file = folder.resolve("backup");
         folder.toFile().deleteOnExit();
         file.toFile().deleteOnExit();
+        toStandardOutput = true;
         var _ = makeFile();
-        Files.copy(file, System.out);
-        if (System.out.checkError()) {
-            throw new IOException("cannot write to standard output");
-        }
     }
 
     private String makeFile() throws IOException, InterruptedException {
-        try (Twinlog db = client.connect();
-                Progress _ = new Progress(() -> state)) {
-            return copyFromAnyNode(db, committedIndex(db));
+        try (Twinlog db = client.connect()) {
+            return makeFile(db);
+        }
+    }
+
+    private String makeFile(Twinlog db) throws IOException, InterruptedException {
+        long beganNanos = System.nanoTime();
+        try (Progress _ = new Progress(() -> state)) {
+            String address = copyFromAnyNode(db, committedIndex(db));
+            if (toStandardOutput) {
+                Files.copy(file, System.out);
+                if (System.out.checkError()) {
+                    throw new IOException("cannot write to standard output");
+                }
+            }
+            if (db.protocolVersion() >= Wire.RELEASE_0_6_VERSION) {
+                tellCluster(db, Duration.ofNanos(System.nanoTime() - beganNanos));
+            }
+            return address;
+        }
+    }
+
+    private void tellCluster(Twinlog db, Duration age) {
+        try {
+            new Operator(db).reportFullBackup(age).join();
+        } catch (CompletionException failure) {
+            spec.commandLine()
+                    .getErr()
+                    .println(
+                            "The backup is whole, but the cluster's metrics will not show it: " + failure.getMessage());
         }
     }
 

@@ -220,10 +220,11 @@ public final class CredentialsCommand {
 
     private static Rights parse(String text, ClientOptions client) {
         Rights rights = Rights.parse(text);
-        if (rights.hasCaps()) {
+        if (rights.needLevel5()) {
             try (Twinlog db = open(client)) {
                 if (db.protocolVersion() < Wire.RELEASE_0_6_VERSION) {
-                    throw new IllegalArgumentException("caps need feature level 5; finish the upgrade first");
+                    throw new IllegalArgumentException(
+                            "backup:* and caps need feature level 5; finish the upgrade first");
                 }
             }
         }

@@ -98,7 +98,10 @@ final class LocalCalls {
     }
 
     private static boolean canMove(Call call) {
-        return call.node == null && (call.command instanceof Command.Read || call.asksLateNames());
+        return call.node == null
+                && (call.command instanceof Command.Read
+                        || call.command instanceof Command.ReadChanges
+                        || call.asksLateNames());
     }
 
     private void goElsewhere(Call call, Reply.Failed why) {

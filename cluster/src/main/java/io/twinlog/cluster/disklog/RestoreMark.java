@@ -39,13 +39,17 @@ public final class RestoreMark {
         return DiskTables.HEADER.clone();
     }
 
-    /** The value under {@link #headerKey} for tables that a restore has changed, so that they do not pass for the backup's own. */
-    public static byte[] headerOfChanged(byte[] header) {
-        ByteSource in = new ByteSource(header);
+    /** The value under {@link #headerKey} for tables that a restore has changed, so that they pass for no others. The mask tells one change from another. */
+    public static byte[] headerOfChanged(byte[] header, long mask) {
         return new ByteSink()
-                .writeLong(~in.readLong())
+                .writeLong(clusterIdIn(header) ^ mask)
                 .writeRaw(header, Long.BYTES, header.length - Long.BYTES)
                 .toByteArray();
+    }
+
+    /** Reads the value under {@link #headerKey}. */
+    public static long clusterIdIn(byte[] header) {
+        return new ByteSource(header).readLong();
     }
 
     /** Where a log store holds an entry. */

@@ -24,11 +24,12 @@ import java.util.function.Consumer;
 /**
  * The writes that turn the start of another node's checkpoint into a snapshot of this node's tables. No two nodes have the
  * same files, so it sends rows: first those that the joiner lacks, and then those of its own that the disk log shows to
- * have changed. Each part is a {@link ResumePoint} and a {@link WriteBatch}.
+ * have changed. It sends the change log whole. Each part is a {@link ResumePoint} and a {@link WriteBatch}.
  */
 final class ResumedCheckpoint implements Store.Checkpoint {
     private static final byte[] ROWS_START = {StoreKeys.ROWS};
     private static final byte[] ROWS_END = {StoreKeys.ROWS + 1};
+    private static final byte[] CHANGES_END = {StoreKeys.CHANGES + 1};
     private static final int PAGE_ROWS = 16_384;
     private static final int KEYS_PER_PART = 1024;
 
@@ -72,7 +73,7 @@ final class ResumedCheckpoint implements Store.Checkpoint {
         this.applied = applied;
         this.onFailure = onFailure;
         this.partBytes = context.settings.sizes().appendBytes();
-        this.nextRow = start.end();
+        this.nextRow = start.end()[0] == StoreKeys.ROWS ? start.end() : ROWS_END;
         this.nextEntry = start.currentThrough() + 1;
     }
 
@@ -145,8 +146,8 @@ final class ResumedCheckpoint implements Store.Checkpoint {
     }
 
     private void sendMissingRows() {
-        snapshot.scan(nextRow, ROWS_END, PAGE_ROWS, partBytes, page -> {
-            WriteBatch batch = new WriteBatch();
+        snapshot.scan(nextRow, CHANGES_END, PAGE_ROWS, partBytes, page -> {
+            WriteBatch batch = made == 0 ? new WriteBatch().deleteRange(ROWS_END, CHANGES_END) : new WriteBatch();
             nextRow = putAll(page, batch, nextRow);
             send(batch, !page.more());
         });

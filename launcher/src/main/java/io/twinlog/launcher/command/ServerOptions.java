@@ -1,6 +1,7 @@
 package io.twinlog.launcher.command;
 
 import io.twinlog.cluster.ClusterSettings;
+import io.twinlog.node.leader.ChangeRetention;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.server.runtime.ServerSettings;
 import io.twinlog.server.runtime.SettingsBuilder;
@@ -69,6 +70,19 @@ final class ServerOptions {
             description =
                     "The most threads that run calls beside the loop. Default: three for every eight cores, from 3 to 12, and fewer than the cores.")
     private int workers = WorkerThreads.countForThisMachine();
+
+    @Option(
+            names = "--change-log-hours",
+            paramLabel = "N",
+            description =
+                    "How far back a watch of disk tables, or a continuous backup, can resume. Default: ${DEFAULT-VALUE}.")
+    private long changeLogHours = ChangeRetention.DEFAULT.time().toHours();
+
+    @Option(
+            names = "--change-log-size",
+            paramLabel = "SIZE",
+            description = "The most disk commits to keep for that. Default: 1g.")
+    private @Nullable String changeLogSize;
 
     @Option(
             names = "--rack",
@@ -173,6 +187,7 @@ final class ServerOptions {
                 .memory(memory)
                 .maxClients(maxClients)
                 .workers(workers)
+                .changeLog(changeLogHours, changeLogSize)
                 .rack(rack)
                 .delivery(delivery)
                 .rootHash(rootHash)

@@ -100,8 +100,8 @@ final class MarkWriter {
             return false;
         }
         return kinds.stream()
-                        .allMatch(
-                                kind -> engine.note(kind.asNote(engine.memory().position())))
+                        .allMatch(kind ->
+                                engine.note(kind.asNote(engine.stillMemory().position())))
                 && write(this::routineMark);
     }
 

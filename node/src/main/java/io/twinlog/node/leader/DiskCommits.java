@@ -1,6 +1,7 @@
 package io.twinlog.node.leader;
 
 import io.twinlog.node.sessions.DiskCommitQueue;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.transactions.admission.AdmissionQueue;
@@ -179,8 +180,11 @@ final class DiskCommits implements DiskCommitQueue {
         Pending pending = new Pending(commit, now, chains.lengthAt(clientId, now));
         unanswered.put(commit.call(), pending);
         noteSequence(commit.call());
+        long timeMillis = context.logs().featureLevel() >= FeatureLevel.RELEASE_0_6
+                ? context.clock().wallMillis()
+                : 0;
         var command = new DiskCommand.Commit(
-                registration, commit.call(), commit.result(), commit.schemaChange(), commit.writes());
+                registration, commit.call(), commit.result(), commit.schemaChange(), commit.writes(), timeMillis);
         Proposal proposal = new Proposal(pending, command.encode());
         gatheredBytes += proposal.command.length;
         // The store's own work, such as building an index, makes one commit at a time.

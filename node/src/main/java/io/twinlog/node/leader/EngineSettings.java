@@ -27,9 +27,50 @@ public record EngineSettings(
         int batchBytes,
         int copyPartBytes,
         Duration sessionTimeout,
-        long unlentBytes) {
+        long unlentBytes,
+        ChangeRetention changeRetention) {
 
     public static final EngineSettings DEFAULT = withBudgets(900L << 20, 96L << 20, 32L << 20);
+
+    public EngineSettings(
+            long sharedBytes,
+            long tableBytes,
+            long cacheBytes,
+            long historyBytes,
+            long recentBytes,
+            long pendingBytes,
+            int batchBytes,
+            int copyPartBytes,
+            Duration sessionTimeout,
+            long unlentBytes) {
+        this(
+                sharedBytes,
+                tableBytes,
+                cacheBytes,
+                historyBytes,
+                recentBytes,
+                pendingBytes,
+                batchBytes,
+                copyPartBytes,
+                sessionTimeout,
+                unlentBytes,
+                ChangeRetention.DEFAULT);
+    }
+
+    public EngineSettings with(ChangeRetention retention) {
+        return new EngineSettings(
+                sharedBytes,
+                tableBytes,
+                cacheBytes,
+                historyBytes,
+                recentBytes,
+                pendingBytes,
+                batchBytes,
+                copyPartBytes,
+                sessionTimeout,
+                unlentBytes,
+                retention);
+    }
 
     /** Each part has its own room, whatever the tables use. */
     public static EngineSettings withBudgets(long tableBytes, long cacheBytes, long historyBytes) {

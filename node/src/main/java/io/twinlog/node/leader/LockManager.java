@@ -28,6 +28,7 @@ public final class LockManager {
     private final Sequencer sequencer;
     private final DiskCommits diskCommits;
     private final Settler settler;
+    private final ChangeLogKeeper changeLog;
     private final OwnCalls ownCalls;
     private final SessionKeeper sessions;
     private final Resends resends;
@@ -54,6 +55,7 @@ public final class LockManager {
         diskCommits.publish();
         settler =
                 new Settler(context, registration, new OrphanedOutcomes(context, sequencer), diskCommits.outcomeRoom());
+        changeLog = new ChangeLogKeeper(context, registration, settler);
         ownCalls = new OwnCalls(context.workers().getLast());
         sessions = new SessionKeeper(context, registration, sequencer, diskCommits, room);
         resends = new Resends(context, sequencer, diskCommits);
@@ -70,6 +72,10 @@ public final class LockManager {
 
     public void limitTables(long bytes) {
         room.limitTables(bytes);
+    }
+
+    public ChangeLogKeeper changeLog() {
+        return changeLog;
     }
 
     public TimeKeeper time() {
@@ -120,6 +126,7 @@ public final class LockManager {
 
     public void note(byte[] write) {
         sequencer.commit(write);
+        changeLog.readInvalidation();
     }
 
     /** No lease ends by rows that may be wrong. */
@@ -161,7 +168,7 @@ public final class LockManager {
             return pause;
         }
         diskCommits.propose(settler, nowNanos);
-        return settler.poll(nowNanos);
+        return Math.min(settler.poll(nowNanos), changeLog.poll(nowNanos));
     }
 
     /** Proposes what is due. It comes after {@link #poll}, and needs no safepoint. */

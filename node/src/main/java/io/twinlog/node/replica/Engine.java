@@ -13,6 +13,7 @@ import io.twinlog.node.sessions.LoopRequests;
 import io.twinlog.node.sessions.TableView;
 import io.twinlog.node.sessions.Worker;
 import io.twinlog.node.sessions.WorkerGroup;
+import io.twinlog.node.watches.ChangeReads;
 import io.twinlog.node.watches.WatchService;
 import io.twinlog.ports.Clock;
 import io.twinlog.ports.Ports;
@@ -33,6 +34,7 @@ import io.twinlog.transactions.diskrows.DiskRows;
 import io.twinlog.transactions.diskrows.FetchRequest;
 import io.twinlog.transactions.diskrows.FetchResult;
 import io.twinlog.transactions.diskrows.Fetcher;
+import io.twinlog.transactions.state.BackupProgress;
 import io.twinlog.transactions.state.DiskState;
 import io.twinlog.transactions.state.MemoryState;
 import java.nio.ByteBuffer;
@@ -62,6 +64,7 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
     private final ReadBarrier barrier;
     private final WatchService watches;
     private final WatchStarts watchStarts;
+    private final ChangeReads changeReads;
     private final Applier applier;
     private final Roles roles;
     private final CallQuarantine callQuarantine;
@@ -111,6 +114,7 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
                 counters);
         applier = new Applier(context, this::announce, onMark, watches);
         watchStarts = new WatchStarts(applier, watches, this::whenCurrent);
+        changeReads = new ChangeReads(clock, ports.tableStore(), disk, this::memory, this::isWhole);
         roles = new Roles(logs, disk, applier, links, this::askClocks);
         shares = new MemoryShares(settings, logs, applier, diskRows, watches);
     }
@@ -149,6 +153,9 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
         ClientLink link = links.of(connection);
         if (call.request().command() instanceof Command.Watch watch) {
             watchStarts.add(link, call, watch, isWhole());
+            return true;
+        } else if (call.request().command() instanceof Command.ReadChanges read) {
+            changeReads.add(connection, call.request().sequence(), read, call.onTaken());
             return true;
         } else if (call.request().command() instanceof Command.ReadPastTables read) {
             link.accept(PastTablesAnswer.to(
@@ -224,6 +231,7 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
         }
         diskSource.poll();
         wait = Math.min(wait, watches.poll(now));
+        wait = Math.min(wait, changeReads.poll(now));
         wait = Math.min(wait, barrier.poll(now, memory().committed().position()));
         wait = applier.maintain() ? 0 : wait;
         letWorkersIn();
@@ -392,6 +400,11 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
     /** Makes a write to the notes. Returns false if this node is not the lock manager. */
     public boolean note(byte[] write) {
         return ifLeading(manager -> manager.note(write));
+    }
+
+    /** Returns false if this node is not the lock manager. */
+    public boolean reportBackup(BackupProgress news) {
+        return ifLeading(manager -> manager.changeLog().report(news));
     }
 
     public void forgetCachedDiskRows() {

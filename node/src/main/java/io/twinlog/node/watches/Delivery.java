@@ -56,7 +56,7 @@ final class Delivery {
                 schema().withId(watched.id()),
                 () -> Objects.requireNonNullElse(past().droppedAfter(last, watched.name()), watched));
         Table shown = shown(Objects.requireNonNullElse(past().at(last, latest.id()), latest), latest);
-        List<Reply.Change> changes = redacted(batch, latest);
+        List<Reply.Change> changes = redacted(batch, latest, schema());
         Map<Integer, byte[]> encodings = new HashMap<>();
         address(watches, changes).forEach((to, sharers) -> {
             List<Reply.Change> fresh = changes.subList(to.skipped, changes.size());
@@ -75,7 +75,10 @@ final class Delivery {
                 return;
             }
             if (to.only != null) {
-                to.connection.send(new Reply.Changes(to.only.sequence, watched.id(), fresh, through));
+                List<Reply.Change> readable = to.connection.protocolVersion() >= Wire.RELEASE_0_6_VERSION
+                        ? fresh
+                        : fresh.stream().map(Reply.Change::withoutTime).toList();
+                to.connection.send(new Reply.Changes(to.only.sequence, watched.id(), readable, through));
             } else {
                 byte[] encoded = encodings.computeIfAbsent(to.skipped, _ -> ReplyCodec.encodeChanges(fresh));
                 to.connection.send(new Reply.SharedChanges(sequences, watched.id(), encoded, through));
@@ -119,8 +122,7 @@ final class Delivery {
     private Table shown(Table then, Table latest) {
         Shown known = shownTables.get(then);
         if (known == null || !known.latest.equals(latest)) {
-            Schema alone = Schema.ofOnly(List.of(KeptResults.lessDropped(then, latest)));
-            known = new Shown(latest, alone.withoutRowData().tables().getFirst());
+            known = new Shown(latest, asShown(then, latest));
             if (shownTables.size() == MOST_SHOWN_TABLES) {
                 shownTables.clear();
             }
@@ -129,9 +131,15 @@ final class Delivery {
         return known.table;
     }
 
+    static Table asShown(Table then, Table latest) {
+        return Schema.ofOnly(List.of(KeptResults.lessDropped(then, latest)))
+                .withoutRowData()
+                .tables()
+                .getFirst();
+    }
+
     /** A watch has no use for kept results, so it gets none. */
-    private List<Reply.Change> redacted(List<Reply.Change> changes, Table table) {
-        Schema schema = schema();
+    static List<Reply.Change> redacted(List<Reply.Change> changes, Table table, Schema schema) {
         if (!Redaction.isNeededFor(table)) {
             return changes;
         }
@@ -141,7 +149,9 @@ final class Delivery {
                         change.key(),
                         redacted(change.oldValue(), table, schema),
                         redacted(change.newValue(), table, schema),
-                        change.cause()))
+                        change.cause(),
+                        change.timeMillis(),
+                        change.diskIndex()))
                 .toList();
     }
 

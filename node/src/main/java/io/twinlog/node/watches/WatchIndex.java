@@ -172,7 +172,13 @@ final class WatchIndex {
             byte[] oldValue = write.oldValue(write.onDisk() ? NO_OLD_ROWS : seekOldRow());
             byte[] value = write.value();
             return new Reply.Change(
-                    record.position(), write.key(), oldValue, value, value == null ? record.deleteCause() : null);
+                    record.position(),
+                    write.key(),
+                    oldValue,
+                    value,
+                    value == null ? record.deleteCause() : null,
+                    record.timeMillis(),
+                    record.timeMillis() == 0 ? 0 : record.diskIndex());
         }
 
         private ByteSource seekOldRow() {

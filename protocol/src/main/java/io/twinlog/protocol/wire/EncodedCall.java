@@ -142,7 +142,11 @@ public final class EncodedCall {
 
     /** Whether its command is a {@link Command.Local}. */
     public boolean isLocal() {
-        return tag == Tags.READ || tag == Tags.WATCH || tag == Tags.ADMIN || tag == Tags.READ_PAST_TABLES;
+        return tag == Tags.READ
+                || tag == Tags.WATCH
+                || tag == Tags.ADMIN
+                || tag == Tags.READ_PAST_TABLES
+                || tag == Tags.READ_CHANGES;
     }
 
     public boolean hasProgram() {

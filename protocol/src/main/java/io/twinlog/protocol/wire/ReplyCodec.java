@@ -38,6 +38,9 @@ public final class ReplyCodec {
     private static final int CREDIT = 19;
     private static final int CLIENT_COUNT = 20;
     private static final int WELCOME_WITH_ADDRESS = 24;
+    /** Stands before a change that has a time, in place of its position. No change has this one. */
+    private static final long TIMED_CHANGE = 0;
+
     private static final ErrorCode[] CODES = ErrorCode.values();
     private static final DeleteCause[] CAUSES = DeleteCause.values();
 
@@ -172,6 +175,9 @@ public final class ReplyCodec {
     }
 
     private static void writeChange(Reply.Change change, boolean withCause, ByteSink out) {
+        if (change.timeMillis() != 0 || change.position() == TIMED_CHANGE) {
+            out.writeVarLong(TIMED_CHANGE).writeVarLong(change.timeMillis()).writeVarLong(change.diskIndex());
+        }
         out.writeVarLong(change.position()).writeBytes(change.key());
         out.writeOptionalBytes(change.oldValue()).writeOptionalBytes(change.newValue());
         if (withCause && change.newValue() == null) {
@@ -187,10 +193,17 @@ public final class ReplyCodec {
 
     private static Reply.Change readChange(ByteSource in, boolean withCause) {
         long position = in.readVarLong();
+        long timeMillis = 0;
+        long diskIndex = 0;
+        if (position == TIMED_CHANGE) {
+            timeMillis = in.readVarLong();
+            diskIndex = in.readVarLong();
+            position = in.readVarLong();
+        }
         byte[] key = in.readBytes();
         byte[] oldValue = in.readOptionalBytes();
         byte[] newValue = in.readOptionalBytes();
         DeleteCause cause = withCause && newValue == null ? in.readEnum(CAUSES) : null;
-        return new Reply.Change(position, key, oldValue, newValue, cause);
+        return new Reply.Change(position, key, oldValue, newValue, cause, timeMillis, diskIndex);
     }
 }

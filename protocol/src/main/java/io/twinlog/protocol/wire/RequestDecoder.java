@@ -104,6 +104,12 @@ public final class RequestDecoder {
             case Tags.READ_PAST_TABLES ->
                 new Command.ReadPastTables(
                         Version.read(in), in.readList(ByteSource::readVarInt), in.readList(ByteSource::readString));
+            case Tags.READ_CHANGES ->
+                new Command.ReadChanges(
+                        in.readList(ByteSource::readString),
+                        in.readList(ProgramDecoder::literal),
+                        Version.read(in),
+                        Version.read(in));
             case Tags.ADMIN -> new Command.Admin(in.readString(), in.readString());
             default -> throw new MalformedException("no command has the tag " + tag);
         };

@@ -122,6 +122,12 @@ public final class RequestEncoder {
             out.writeList(past.tableIds(), (id, to) -> to.writeVarLong(id));
             out.writeList(past.names(), (name, to) -> to.writeString(name));
             return Tags.READ_PAST_TABLES;
+        } else if (command instanceof Command.ReadChanges read) {
+            read.prefix().forEach(Texts::requireWellFormed);
+            out.writeList(read.tables(), (name, to) -> to.writeString(name)).writeList(read.prefix(), Values::write);
+            read.after().write(out);
+            read.until().write(out);
+            return Tags.READ_CHANGES;
         } else if (command instanceof Command.Admin admin) {
             out.writeString(admin.action()).writeString(admin.argument());
             return Tags.ADMIN;

@@ -27,6 +27,7 @@ final class Tags {
     static final int ADMIN = 13;
     static final int CHANGE_TABLE = 14;
     static final int READ_PAST_TABLES = 15;
+    static final int READ_CHANGES = 16;
 
     static final int ROW_STEP = 1;
     static final int SCAN_STEP = 2;

@@ -75,7 +75,10 @@ final class RandomMessages {
             case 7 -> new Command.GrantLease(count());
             case 8 -> new Command.RenewLease(new LeaseId(version()));
             case 9 -> new Command.EndLease(new LeaseId(version()));
-            case 10 -> new Command.Watch(text(), some(this::value), maybe(this::version));
+            case 10 ->
+                random.nextBoolean()
+                        ? new Command.Watch(text(), some(this::value), maybe(this::version))
+                        : new Command.ReadChanges(some(this::text), some(this::value), version(), version());
             case 11 ->
                 random.nextBoolean()
                         ? new Command.Admin(text(), text())
@@ -127,7 +130,8 @@ final class RandomMessages {
     private Reply.Change change(boolean withCause) {
         byte[] newValue = maybe(this::bytes);
         DeleteCause cause = withCause && newValue == null ? one(DeleteCause.values()) : null;
-        return new Reply.Change(number(), bytes(), maybe(this::bytes), newValue, cause);
+        long time = number();
+        return new Reply.Change(number(), bytes(), maybe(this::bytes), newValue, cause, time, time == 0 ? 0 : number());
     }
 
     private Identities identities() {

@@ -20,6 +20,7 @@ import io.twinlog.server.json.Records;
 import io.twinlog.server.security.CredentialReader;
 import io.twinlog.server.storage.RocksStore;
 import io.twinlog.transactions.admission.ClientConnection;
+import io.twinlog.transactions.state.BackupProgress;
 import io.twinlog.transactions.state.MemoryState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,7 @@ public final class AdminActions implements AdminHandler {
     static final String DECLARE_LOST = "seats-lost";
     static final String CHANGE_SEATS = "seats-change";
     static final String EDIT_SEATS = "seats-edit";
+    static final String REPORT_BACKUP = BackupSource.PREFIX + "report";
 
     /** Lists are made on the loop, so they must be short. */
     private static final int LISTED = 1000;
@@ -103,7 +105,9 @@ public final class AdminActions implements AdminHandler {
     @Override
     public void handle(ClientConnection connection, long sequence, Command.Admin command) {
         Failure.checkLimit(command.argument().length(), ARGUMENT_CHARS, "characters in an operator's request");
-        if (backups != null && command.action().startsWith(BackupSource.PREFIX)) {
+        if (backups != null
+                && command.action().startsWith(BackupSource.PREFIX)
+                && !command.action().equals(REPORT_BACKUP)) {
             backups.handle(connection, sequence, command);
             return;
         }
@@ -135,6 +139,12 @@ public final class AdminActions implements AdminHandler {
                         || credentials.obey(change.field("name").text(), version);
                 boolean isMeant = change.optional("address", meant -> node.isAt(meant.text()), true);
                 answer.accept(Records.json(new Obeyed(obeyed && isMeant)));
+            }
+            case REPORT_BACKUP -> {
+                if (!node.engine().reportBackup(readProgress(Json.parse(command.argument())))) {
+                    throw ErrorCode.UNAVAILABLE.failure("this node is not the lock manager");
+                }
+                answer.accept(Records.json(new Confirmed(true)));
             }
             case VERIFY -> node.integrity().verify(report -> answer.accept(Records.json(report)));
             case TRUST ->
@@ -174,6 +184,15 @@ public final class AdminActions implements AdminHandler {
         long epoch = epoch();
         var _ = CompletableFuture.supplyAsync(() -> Json.text(result).getBytes(UTF_8))
                 .thenAcceptAsync(json -> connection.send(new Reply.Done(sequence, epoch, 0, json)), loop);
+    }
+
+    /** It gives ages, so that the sender's clock need not agree with the cluster's. */
+    private static BackupProgress readProgress(Input report) {
+        long now = System.currentTimeMillis();
+        return new BackupProgress(
+                report.optional("followed", version -> version.checkText(Version::parse), Version.ZERO),
+                report.optional("fullAgeMs", age -> now - age.integer(0, now), 0L),
+                report.optional("continuousAgeMs", age -> now - age.integer(0, now), 0L));
     }
 
     private long epoch() {

@@ -77,6 +77,10 @@ public final class Metrics {
                 expiry == null
                         ? Double.POSITIVE_INFINITY
                         : (double) Instant.parse(expiry).getEpochSecond());
+        gauges(
+                "backup_age_seconds",
+                "How old the newest backup of each kind is",
+                labelled("kind", status.backupAgeSeconds()));
         gauge("epoch", "Rises with each reset of the memory tables", status.epoch());
         gauge(
                 "registration",

@@ -11,10 +11,12 @@ import io.twinlog.server.security.CredentialReader;
 import io.twinlog.transactions.admission.HeapBudget;
 import io.twinlog.transactions.commit.Counters;
 import io.twinlog.transactions.commit.LatencyHistogram;
+import io.twinlog.transactions.state.BackupProgress;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param certificateExpiresAt in ISO 8601; null without TLS
  * @param restartObstacle why a node that is up could not rejoin after a restart; null if nothing is known against it
  * @param troubleBySeat why a new connection to a seat fails, such as a name that does not resolve
+ * @param backupAgeSeconds for {@code full} and {@code continuous}, once a backup of that kind has been taken
  */
 public record NodeStatus(
         String node,
@@ -55,7 +58,8 @@ public record NodeStatus(
         LinkStatus links,
         @Nullable String certificateExpiresAt,
         @Nullable String restartObstacle,
-        Map<String, String> troubleBySeat) {
+        Map<String, String> troubleBySeat,
+        Map<String, Long> backupAgeSeconds) {
 
     public record LockManager(String node, String address, long registration) {}
 
@@ -164,7 +168,16 @@ public record NodeStatus(
                 new LinkStatus(links.delivery(), links.racks(), links.mayLoseRack() && restartObstacle.isEmpty()),
                 security.expires() == null ? null : security.expires().toString(),
                 restartObstacle.isEmpty() ? null : restartObstacle,
-                security.troubleBySeat());
+                security.troubleBySeat(),
+                backupAges(node.disk().changeLog().backups()));
+    }
+
+    private static Map<String, Long> backupAges(BackupProgress backups) {
+        Map<String, Long> ages =
+                new TreeMap<>(Map.of("full", backups.fullMillis(), "continuous", backups.continuousMillis()));
+        ages.values().removeIf(millis -> millis == 0);
+        ages.replaceAll((_, millis) -> Math.max(0, System.currentTimeMillis() - millis) / 1000);
+        return ages;
     }
 
     /** Whether it is heard from, and votes in both groups. */

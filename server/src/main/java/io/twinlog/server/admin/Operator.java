@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An operator's requests, made through a client, for HTTP and the command line alike. */
 public final class Operator {
@@ -79,6 +80,28 @@ public final class Operator {
                         Json.text(Records.json(Map.of("name", name, "version", change.toString(), "address", address))),
                         AdminActions.Obeyed.class)
                 .thenApply(AdminActions.Obeyed::obeyed);
+    }
+
+    /** Tells the cluster that a full backup is whole, which began so long ago. */
+    public CompletableFuture<AdminActions.Confirmed> reportFullBackup(Duration age) {
+        return report(Map.of("fullAgeMs", age.toMillis()));
+    }
+
+    /**
+     * Tells the cluster that a continuous backup needs no commit up to this version.
+     *
+     * @param age of what it holds; null if it is only beginning
+     */
+    public CompletableFuture<AdminActions.Confirmed> reportContinuousBackup(Version through, @Nullable Duration age) {
+        return report(
+                age == null
+                        ? Map.of("followed", through.toString())
+                        : Map.of("followed", through.toString(), "continuousAgeMs", age.toMillis()));
+    }
+
+    private CompletableFuture<AdminActions.Confirmed> report(Map<String, Object> report) {
+        return askLockManager(
+                AdminActions.REPORT_BACKUP, Json.text(Records.json(report)), AdminActions.Confirmed.class, status());
     }
 
     /** Says that the wall clocks are right. Repeat it until the answer says that the disks have that. */

@@ -15,6 +15,7 @@ import io.twinlog.server.json.Templates;
 import io.twinlog.server.json.WatchLines;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -58,7 +59,7 @@ final class DataRoutes {
                 "DELETE",
                 "/v1/leases/{lease}",
                 (db, call) -> done(db.leases().endAsync(lease(call))));
-        router.add("GET", "/v1/watch", this::watch, "table", "after", "prefix");
+        router.add("GET", "/v1/watch", this::watch, "table", "tables", "after", "prefix");
     }
 
     private static void add(Router router, String method, String path, Write write) {
@@ -122,15 +123,19 @@ final class DataRoutes {
         Twinlog client = client(call);
         String table = call.parameter("table");
         String prefix = call.parameter("prefix");
-        String after = call.parameter("after");
+        Version after =
+                Optional.ofNullable(call.parameter("after")).map(Version::parse).orElse(null);
+        String tables = call.parameter("tables");
+        if (tables != null && (table != null || prefix != null)) {
+            throw ErrorCode.BAD_REQUEST.failure("a watch of several tables takes neither table nor prefix");
+        } else if (tables != null) {
+            return WatchLines.open(client, List.of(tables.split(",", -1)), after)
+                    .thenApply(HttpAnswer.Lines::new);
+        }
         if (table == null) {
             throw ErrorCode.BAD_REQUEST.failure("name the table to watch: /v1/watch?table=NAME");
         }
-        return WatchLines.open(
-                        client,
-                        table,
-                        prefix == null ? null : Json.parse(prefix),
-                        after == null ? null : Version.parse(after))
+        return WatchLines.open(client, table, prefix == null ? null : Json.parse(prefix), after)
                 .thenApply(HttpAnswer.Lines::new);
     }
 

@@ -15,6 +15,7 @@ import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -49,13 +50,15 @@ public final class WatchLines implements AutoCloseable {
 
     private final Watch watch;
     private final HandOver handOver;
+    private final boolean namesTables;
     private boolean endsWhenCutOff = true;
     private BooleanSupplier isStopping = () -> false;
     private Version through;
     private long progressDueAt;
     private long followingAt = System.nanoTime();
 
-    private WatchLines(Watch watch, HandOver handOver, boolean announceStart) {
+    private WatchLines(Watch watch, HandOver handOver, boolean announceStart, boolean namesTables) {
+        this.namesTables = namesTables;
         this.watch = watch;
         this.handOver = handOver;
         this.through = watch.start();
@@ -75,7 +78,14 @@ public final class WatchLines implements AutoCloseable {
                                         : client.tables().asOfAsync(table, after))
                                 .thenApply(then -> readPrefix(prefix, table, then, now)));
         return key.thenCompose(values -> client.watchAsync(table, values, after, handOver::accept))
-                .thenApply(watch -> new WatchLines(watch, handOver, after == null));
+                .thenApply(watch -> new WatchLines(watch, handOver, after == null, false));
+    }
+
+    /** Watches several disk tables, and names the table of each change. */
+    public static CompletableFuture<WatchLines> open(Twinlog client, List<String> tables, @Nullable Version after) {
+        HandOver handOver = new HandOver();
+        return client.watchAsync(tables, after, handOver::accept)
+                .thenApply(watch -> new WatchLines(watch, handOver, after == null, true));
     }
 
     /** A reader that resumes names the key as it was. One that has only now begun may know no other names than today's. */
@@ -177,8 +187,15 @@ public final class WatchLines implements AutoCloseable {
         through = batch.through();
     }
 
-    private static void writeChange(WatchEvent.Change change, boolean last, JsonGenerator out) throws IOException {
+    private void writeChange(WatchEvent.Change change, boolean last, JsonGenerator out) throws IOException {
         Table table = change.row().table();
+        Instant time = change.time();
+        if (time != null) {
+            out.writeStringField("time", time.toString());
+        }
+        if (namesTables) {
+            out.writeStringField("table", table.name());
+        }
         out.writeFieldName("key");
         ValueJson.writeColumns(
                 table, table.definition().key(), change.row().stored().columns(), out);

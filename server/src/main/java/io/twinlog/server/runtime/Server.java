@@ -171,7 +171,8 @@ public final class Server implements NodeHandle, AutoCloseable {
         MemoryBudget memory = settings.memory();
         return new NodeSettings(
                 settings.cluster(),
-                EngineSettings.sharing(memory.sharedBytes(), memory.memoryTableBytes(), memory.unlentBytes()));
+                EngineSettings.sharing(memory.sharedBytes(), memory.memoryTableBytes(), memory.unlentBytes())
+                        .with(settings.changeRetention()));
     }
 
     private CredentialReader follow(Credentials credentials, Clock clock) {

@@ -1,6 +1,7 @@
 package io.twinlog.server.runtime;
 
 import io.twinlog.cluster.ClusterSettings;
+import io.twinlog.node.leader.ChangeRetention;
 import io.twinlog.server.security.RootHashes;
 import io.twinlog.server.security.Tls;
 import java.net.InetSocketAddress;
@@ -21,6 +22,7 @@ public record ServerSettings(
         InetSocketAddress listen,
         @Nullable InetSocketAddress http,
         MemoryBudget memory,
+        ChangeRetention changeRetention,
         int maxClients,
         int workers,
         @Nullable Tls tls,

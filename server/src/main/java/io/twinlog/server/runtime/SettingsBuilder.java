@@ -3,6 +3,7 @@ package io.twinlog.server.runtime;
 import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.cluster.EpochBound;
 import io.twinlog.cluster.Seat;
+import io.twinlog.node.leader.ChangeRetention;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.Threads;
 import io.twinlog.server.security.RootHashes;
@@ -38,6 +39,8 @@ public final class SettingsBuilder {
     private @Nullable String memory;
     private int maxClients = DEFAULT_MAX_CLIENTS;
     private int workers = WorkerThreads.countForThisMachine();
+    private long changeLogHours = ChangeRetention.DEFAULT.time().toHours();
+    private @Nullable String changeLogSize;
     private String rack = "";
     private @Nullable String delivery;
     private @Nullable Path rootHash;
@@ -99,6 +102,13 @@ public final class SettingsBuilder {
     /** How many threads run calls. With zero the node's loop does. */
     public SettingsBuilder workers(int workers) {
         this.workers = workers;
+        return this;
+    }
+
+    /** For how long the change log keeps disk commits, and the most that they may take, such as {@code 1g}. */
+    public SettingsBuilder changeLog(long hours, @Nullable String size) {
+        this.changeLogHours = hours;
+        this.changeLogSize = size;
         return this;
     }
 
@@ -210,10 +220,21 @@ public final class SettingsBuilder {
                 seatAddress,
                 httpAddress,
                 budget,
+                changeRetention(),
                 maxClients,
                 workers,
                 tls,
                 rootHash == null ? null : new RootHashes(rootHash));
+    }
+
+    private ChangeRetention changeRetention() {
+        require(changeLogHours >= 1 && changeLogHours <= 8760, "--change-log-hours must be from 1 to 8760");
+        String size = changeLogSize;
+        long bytes = size == null
+                ? ChangeRetention.DEFAULT.bytes()
+                : check("--change-log-size", () -> MemoryBudget.parseSize(size));
+        require(bytes >= 1 << 20, "--change-log-size must be at least 1m");
+        return new ChangeRetention(Duration.ofHours(changeLogHours), bytes);
     }
 
     /** On loopback there is no link to spare, and a relay only adds work. */

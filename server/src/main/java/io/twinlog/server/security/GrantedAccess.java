@@ -68,6 +68,9 @@ final class GrantedAccess implements Access {
             case Command.DropTable drop -> require(Level.ADMIN, drop.table());
             case Command.CreateIndex create -> require(Level.ADMIN, create.table());
             case Command.DropIndex drop -> require(Level.ADMIN, drop.table());
+            case Command.ReadChanges read when read.isForBackup() -> requireBackup();
+            case Command.ReadChanges read -> read.tables().forEach(table -> require(Level.READ, table));
+            case Command.Admin admin when admin.action().startsWith("backup-") -> requireBackup();
             case Command.ReadSchema _, Command.ReadPastTables _ -> {}
             case Command.RenewLease _ -> {}
             case Command.EndLease _ -> {}
@@ -123,6 +126,12 @@ final class GrantedAccess implements Access {
     private void require(Level level, String table) {
         if (!credential.rights().allows(level, table)) {
             throw forbidden(level.label() + " on table " + Failure.quote(table));
+        }
+    }
+
+    private void requireBackup() {
+        if (!credential.rights().takesBackups()) {
+            throw forbidden("backup:* or admin:*");
         }
     }
 

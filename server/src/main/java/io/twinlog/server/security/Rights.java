@@ -25,6 +25,7 @@ public final class Rights {
     private static final String TABLE_MIB = "table-mib";
     private static final Pattern CAP = Pattern.compile("(" + RATE + "|" + TABLE_MIB + "):(.*)");
     private static final String EVERYTHING = "admin:*";
+    private static final String BACKUP = "backup:*";
     static final Rights ALL = new Rights(EVERYTHING, Map.of());
 
     private final String text;
@@ -72,8 +73,13 @@ public final class Rights {
     }
 
     /** A node of 0.5.0 cannot read such rights. */
-    public boolean hasCaps() {
-        return !caps.isEmpty();
+    public boolean needLevel5() {
+        return !caps.isEmpty() || takesBackups();
+    }
+
+    /** Whether it has the right to copy all disk tables as a backup. That gives it no other. */
+    boolean takesBackups() {
+        return text.contains(BACKUP);
     }
 
     Caps newCaps() {
@@ -81,9 +87,10 @@ public final class Rights {
     }
 
     private static String checkedGrant(String text) {
-        if (!GRANT.matcher(text.strip()).matches()) {
+        if (!GRANT.matcher(text.strip()).matches() && !text.strip().equals(BACKUP)) {
             throw new IllegalArgumentException(Failure.quote(text)
-                    + " is not read, write or admin, a colon, and a table's name or a prefix with a star");
+                    + " is not read, write or admin, a colon, and a table's name or a prefix with a star; nor is it "
+                    + BACKUP);
         }
         return text.strip();
     }
@@ -104,7 +111,9 @@ public final class Rights {
         for (int start = 0, end; start < text.length(); start = end + 1) {
             int comma = text.indexOf(',', start);
             end = comma < 0 ? text.length() : comma;
-            if (levelAt(start).compareTo(level) >= 0 && covers(text.indexOf(':', start) + 1, end, table)) {
+            if (!text.startsWith(BACKUP, start)
+                    && levelAt(start).compareTo(level) >= 0
+                    && covers(text.indexOf(':', start) + 1, end, table)) {
                 return true;
             }
         }

@@ -1,6 +1,7 @@
 package io.twinlog.server.storage;
 
 import io.twinlog.ports.FeatureLevel;
+import io.twinlog.protocol.MalformedException;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -9,7 +10,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 
 /**
@@ -91,6 +95,33 @@ public final class BackupFile {
      * @param progress gets the bytes read so far
      */
     static int read(Path file, CheckpointWriter to, LongConsumer progress) throws IOException {
+        return readWhile(file, progress, part -> {
+            to.write(part);
+            return true;
+        });
+    }
+
+    /** Empty for a backup of a cluster that had no change log. */
+    public static Optional<BackupPosition> positionOf(Path file) throws IOException {
+        List<byte[]> first = new ArrayList<>();
+        var _ = readWhile(file, _ -> {}, part -> !first.add(part));
+        try {
+            return first.stream()
+                    .map(CheckpointPart::decode)
+                    .filter(part -> part.file().equals(BackupPosition.FILE))
+                    .map(part -> BackupPosition.decode(part.content()))
+                    .findFirst();
+        } catch (MalformedException damage) {
+            throw new IOException(file + " is damaged in its first part: " + damage.getMessage(), damage);
+        }
+    }
+
+    private interface PartReader {
+        /** Returns whether it wants the next. */
+        boolean take(byte[] part) throws IOException;
+    }
+
+    private static int readWhile(Path file, LongConsumer progress, PartReader reader) throws IOException {
         try (DataInputStream in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
             int level = readLevel(file, in);
             long size = Files.size(file);
@@ -101,7 +132,9 @@ public final class BackupFile {
                 }
                 byte[] part = new byte[length];
                 in.readFully(part);
-                to.write(part);
+                if (!reader.take(part)) {
+                    break;
+                }
                 position += Integer.BYTES + length;
             }
             return level;

@@ -9,6 +9,7 @@ import io.twinlog.protocol.Redaction;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
+import io.twinlog.transactions.state.ChangePosition;
 import io.twinlog.transactions.state.CredentialHold;
 import io.twinlog.transactions.state.DiskKeys;
 import io.twinlog.transactions.state.StoredState;
@@ -16,6 +17,8 @@ import io.twinlog.transactions.state.TableRef;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Changes rows in a copy of the table store that is on its way into a backup, or out of one. */
 final class BackupTables {
@@ -30,7 +33,7 @@ final class BackupTables {
     /** The newest files span all keys, so any merge writes them anew. */
     private static final long UPPER_LEVELS_BYTES = 1 << 30;
 
-    private interface PageReader {
+    interface PageReader {
         void read(List<StoredRow> rows) throws IOException;
     }
 
@@ -38,10 +41,49 @@ final class BackupTables {
     private final StoredState state = new StoredState();
     private byte[] mergedThrough = {};
     private long unmergedBytes;
+    private WriteBatch redone = new WriteBatch();
+    private @Nullable ChangePosition redoneThrough;
 
     BackupTables(Database copy) throws IOException {
         this.copy = copy;
         forEachPage(STATE_START, STATE_END, rows -> rows.forEach(state::add));
+    }
+
+    StoredState state() {
+        return state;
+    }
+
+    /** Empty if the tables have no change log, or no longer have it. */
+    Optional<BackupPosition> position() throws IOException {
+        Optional<byte[]> header = header();
+        return state.changeLogHead()
+                .map(head -> new BackupPosition(
+                        header.map(RestoreMark::clusterIdIn).orElse(0L), head, state.unsettledCommits()));
+    }
+
+    private Optional<byte[]> header() throws IOException {
+        return copy.get(List.of(RestoreMark.headerKey()), Long.MAX_VALUE).getFirst();
+    }
+
+    /** Repeats the commits of a continuous backup. Returns the epoch of the last, or zero. */
+    long redo(RestoreSource source) throws IOException {
+        source.forEachCommit(record -> {
+            state.redo(record, redone);
+            redoneThrough = record.commit().position();
+            if (redone.bytes() >= PAGE_BYTES) {
+                copy.write(List.of(redone), false);
+                redone = new WriteBatch();
+            }
+        });
+        ChangePosition last = redoneThrough;
+        if (last == null) {
+            return 0;
+        }
+        // Folders that were restored to different points must not found one cluster.
+        header().ifPresent(header ->
+                redone.put(RestoreMark.headerKey(), RestoreMark.headerOfChanged(header, last.chain())));
+        copy.write(List.of(redone), true);
+        return last.version().epoch();
     }
 
     /** The most disk that {@link #redact} takes while the files that it replaces stay, as those of a running store do. */
@@ -61,6 +103,9 @@ final class BackupTables {
             rows.forEach(row -> state.finish(row, changed));
             copy.write(List.of(changed), false);
         });
+        WriteBatch withoutChangeLog = new WriteBatch();
+        state.eraseChangeLog(withoutChangeLog);
+        copy.write(List.of(withoutChangeLog), false);
         copy.merge(STATE_START, STATE_END);
         Schema schema = state.schema();
         for (Table table : toRedact(schema)) {
@@ -109,16 +154,12 @@ final class BackupTables {
         }
         // Release 0.4 restores the same backup without that row, and such folders must not found one cluster with
         // these.
-        byte[] header = RestoreMark.headerKey();
-        forEachPage(
-                header,
-                Keys.successor(header),
-                rows -> rows.forEach(row -> hold.put(header, RestoreMark.headerOfChanged(row.value()))));
+        header().ifPresent(header -> hold.put(RestoreMark.headerKey(), RestoreMark.headerOfChanged(header, ~0L)));
         copy.write(List.of(hold), true);
         return true;
     }
 
-    private void forEachPage(byte[] from, byte[] to, PageReader reader) throws IOException {
+    void forEachPage(byte[] from, byte[] to, PageReader reader) throws IOException {
         for (byte[] start = from; ; ) {
             Store.Page page = copy.scan(start, to, PAGE_ROWS, PAGE_BYTES, null);
             reader.read(page.rows());

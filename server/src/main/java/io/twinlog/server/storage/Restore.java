@@ -5,6 +5,7 @@ import io.twinlog.cluster.disklog.RestoreMark;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.transactions.state.Disputes;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -22,33 +23,51 @@ public final class Restore {
      * @param epochAbove the highest epoch that has been used, or zero to go by the wall clocks
      * @param progress gets the bytes of the backup read so far
      */
-    public static boolean fromBackup(Path backup, Path data, long epochAbove, LongConsumer progress)
+    public static boolean from(RestoreSource source, Path data, long epochAbove, LongConsumer progress)
             throws IOException {
         try (DataFolder folder = DataFolder.lock(data)) {
             if (!folder.restoring() && (folder.hasStore(StoreKind.LOG) || folder.hasStore(StoreKind.TABLES))) {
                 throw new IOException(data + " holds a node's data; restore into an empty folder");
             }
             folder.beginRestore();
-            for (StoreKind kind : StoreKind.values()) {
-                Folders.delete(data.resolve(kind.label()));
+            deleteStores(data);
+            try {
+                return fill(folder, source, epochAbove, progress);
+            } catch (IOException failure) {
+                deleteStores(data);
+                throw failure;
             }
-            StoreFolder tables = new StoreFolder(data, StoreKind.TABLES, MEMORY_BYTES);
-            tables.clean();
-            CheckpointWriter files = new CheckpointWriter(tables.newScratch());
-            int level = BackupFile.read(backup, files, progress);
-            tables.replaceWithCopy(files.finish());
-            boolean hasCredentials;
-            try (Database restored = open(folder, StoreKind.TABLES)) {
-                // No seat can be better than the backup, so each is a witness. The disputes name the old seats.
-                restored.write(
-                        List.of(Provenance.setOrigin(UUID.randomUUID().toString())
-                                .delete(Disputes.KEY)),
-                        true);
-                hasCredentials = new BackupTables(restored).holdCredentials();
-            }
-            verifyAndMark(folder, level, epochAbove);
-            return hasCredentials;
         }
+    }
+
+    private static void deleteStores(Path data) throws IOException {
+        for (StoreKind kind : StoreKind.values()) {
+            Folders.delete(data.resolve(kind.label()));
+        }
+    }
+
+    private static boolean fill(DataFolder folder, RestoreSource source, long epochAbove, LongConsumer progress)
+            throws IOException {
+        StoreFolder tables = new StoreFolder(folder.path(), StoreKind.TABLES, MEMORY_BYTES);
+        tables.clean();
+        CheckpointWriter files = new CheckpointWriter(tables.newScratch());
+        int level = BackupFile.read(source.fullBackup(), files, progress);
+        Path copy = files.finish();
+        Files.deleteIfExists(copy.resolve(BackupPosition.FILE));
+        tables.replaceWithCopy(copy);
+        long lastEpoch;
+        boolean hasCredentials;
+        try (Database restored = open(folder.path(), StoreKind.TABLES)) {
+            lastEpoch = new BackupTables(restored).redo(source);
+            // No seat can be better than the backup, so each is a witness. The disputes name the old seats.
+            restored.write(
+                    List.of(Provenance.setOrigin(UUID.randomUUID().toString()).delete(Disputes.KEY)), true);
+            hasCredentials = new BackupTables(restored).holdCredentials();
+        }
+        // The node knows only the full backup's epoch, and the clock is normally far above any later one.
+        boolean goesByClock = epochAbove == 0 && lastEpoch < System.currentTimeMillis();
+        verifyAndMark(folder, level, goesByClock ? 0 : Math.max(epochAbove, lastEpoch));
+        return hasCredentials;
     }
 
     /** Returns notes for the operator, on any set-aside files that were used or could not be read. */
@@ -70,8 +89,8 @@ public final class Restore {
     }
 
     private static void verifyAndMark(DataFolder folder, int level, long epochAbove) throws IOException {
-        try (Database tables = open(folder, StoreKind.TABLES);
-                Database log = open(folder, StoreKind.LOG)) {
+        try (Database tables = open(folder.path(), StoreKind.TABLES);
+                Database log = open(folder.path(), StoreKind.LOG)) {
             tables.verify();
             log.verify();
             log.write(List.of(RestoreMark.withEpochAbove(RestoreMark.batch(level), epochAbove)), true);
@@ -79,8 +98,8 @@ public final class Restore {
         folder.endRestore();
     }
 
-    private static Database open(DataFolder data, StoreKind kind) throws IOException {
-        StoreFolder folder = new StoreFolder(data.path(), kind, MEMORY_BYTES);
+    static Database open(Path data, StoreKind kind) throws IOException {
+        StoreFolder folder = new StoreFolder(data, kind, MEMORY_BYTES);
         folder.clean();
         return folder.open();
     }

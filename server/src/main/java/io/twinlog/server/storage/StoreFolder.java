@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
@@ -193,6 +194,12 @@ final class StoreFolder {
      */
     Path withoutDroppedRows(Path checkpoint, long room) throws IOException {
         try (Database copy = openCopy(checkpoint)) {
+            Optional<BackupPosition> position =
+                    kind == StoreKind.TABLES ? new BackupTables(copy).position() : Optional.empty();
+            if (position.isPresent()) {
+                Files.write(
+                        checkpoint.resolve(BackupPosition.FILE), position.get().encode());
+            }
             if (kind == StoreKind.TABLES && new BackupTables(copy).roomToRedact() > room) {
                 LOG.warn("This disk lacks the room to take dropped values out of a backup, so the command must");
                 Files.createFile(checkpoint.resolve(BackupFile.UNREDACTED));
@@ -210,6 +217,9 @@ final class StoreFolder {
         // again.
         try (Database copy = Database.open(checkpoint, kind, COPY_BYTES)) {
             copy.checkpoint(cleared);
+        }
+        if (Folders.exists(checkpoint.resolve(BackupPosition.FILE))) {
+            Files.move(checkpoint.resolve(BackupPosition.FILE), cleared.resolve(BackupPosition.FILE));
         }
         Folders.delete(checkpoint);
         return cleared;

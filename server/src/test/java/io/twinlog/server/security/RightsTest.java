@@ -16,6 +16,7 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import java.util.ArrayList;
@@ -134,6 +135,21 @@ class RightsTest {
         assertThat(allows(access("read:*"), new Command.GrantLease(1000))).isFalse();
         assertThat(allows(access("admin:*"), new Command.Admin("backup-begin", "0")))
                 .isTrue();
+    }
+
+    @Test
+    void theRightToBackUpGivesNoOther() {
+        Command everyChange = new Command.ReadChanges(List.of(), List.of(), Version.ZERO, Version.ZERO);
+        Command twoTables = new Command.ReadChanges(List.of("a", "b"), List.of(), Version.ZERO, Version.ZERO);
+        assertThat(List.of(everyChange, new Command.Admin("backup-begin", "0")))
+                .allMatch(command -> allows(access("backup:*"), command) && !allows(access("write:*"), command));
+        assertThat(List.of(
+                        twoTables,
+                        new Command.DropTable("a"),
+                        new Command.Admin("locks", "{}"),
+                        new Command.GrantLease(1000)))
+                .noneMatch(command -> allows(access("read:a,backup:*"), command));
+        assertThat(allows(access("read:a,read:b"), twoTables)).isTrue();
     }
 
     @Test

@@ -78,7 +78,7 @@ class BackupTablesTest {
         String content = Files.readString(backup, ISO_8859_1);
         assertThat(List.of(IN_A_ROW, IN_A_RESULT, UNSETTLED)).noneMatch(content::contains);
         assertThat(Folders.list(backup.getParent())).containsExactly(backup);
-        Restore.fromBackup(backup, data.resolve("restored"), 0, _ -> {});
+        Restore.from(() -> backup, data.resolve("restored"), 0, _ -> {});
         try (Database restored = new StoreFolder(data.resolve("restored"), StoreKind.TABLES, MEMORY_BYTES).open()) {
             assertThat(restored.scan(DiskKeys.tableStart(users.id()), DiskKeys.tableStart(users.id() + 1), 9, 999, null)
                             .rows())

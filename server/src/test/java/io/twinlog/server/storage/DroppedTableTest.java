@@ -74,7 +74,7 @@ class DroppedTableTest {
             Path backup = data.resolve("backup");
             BackupFile.write(
                     backup, FeatureLevel.HIGHEST, number -> number < parts.size() ? parts.get(number) : new byte[0]);
-            Restore.fromBackup(backup, data.resolve("restored"), 0, _ -> {});
+            Restore.from(() -> backup, data.resolve("restored"), 0, _ -> {});
         }
         try (DrivenStore restored = new DrivenStore(data.resolve("restored"), StoreKind.TABLES)) {
             assertThat(restored.scan("a", "zz", 10, 1000).rows()).hasSize(2);

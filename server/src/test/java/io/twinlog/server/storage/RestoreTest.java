@@ -45,7 +45,7 @@ class RestoreTest {
     }
 
     private void restore(Path file) throws IOException {
-        Restore.fromBackup(file, data, 0, _ -> {});
+        Restore.from(() -> file, data, 0, _ -> {});
     }
 
     private void startNode() throws IOException {
@@ -79,7 +79,7 @@ class RestoreTest {
                     true);
             write(secured, source.checkpointParts());
         }
-        assertThat(Restore.fromBackup(secured, data, 0, _ -> {})).isTrue();
+        assertThat(Restore.from(() -> secured, data, 0, _ -> {})).isTrue();
         try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
             String header = tables.get(new String(RestoreMark.headerKey(), StandardCharsets.UTF_8))
                     .orElseThrow();

@@ -74,7 +74,23 @@ final class Watches {
         }
     }
 
+    /** A reset can move a disk commit to the end of its epoch even after it was answered. */
+    private static Change moved(Change change) {
+        return new Change(Stamp.epochOnly(change.stamp().epoch()), change.key(), change.before(), change.after());
+    }
+
+    private static boolean isMoved(Change change) {
+        return !change.stamp().exact() && change.key().space().survivesReset();
+    }
+
     private boolean happened(Change change) {
+        if (isMoved(change)
+                && writers.values().stream()
+                        .flatMap(any -> changesOf(any).stream())
+                        .map(Watches::moved)
+                        .anyMatch(moved(change)::equals)) {
+            return true;
+        }
         Transaction writer = writers.get(change.stamp());
         if (writer != null) {
             return changesOf(writer).contains(change);
@@ -92,10 +108,13 @@ final class Watches {
             return;
         }
         Set<Change> delivered = new HashSet<>(watch.changes());
+        watch.changes().stream().filter(Watches::isMoved).map(Watches::moved).forEach(delivered::add);
         for (Transaction writer :
                 writers.subMap(watch.after(), false, watch.through(), true).values()) {
             for (Change change : changesOf(writer)) {
-                if (change.key().space() == watch.space() && !delivered.contains(change)) {
+                if (change.key().space() == watch.space()
+                        && !delivered.contains(change)
+                        && !delivered.contains(moved(change))) {
                     String span = "a watch from " + watch.after() + " through " + watch.through();
                     findings.add(Kind.WATCH, span + " skipped a change to " + change.key(), writer);
                 }

@@ -3,6 +3,7 @@ package io.twinlog.checker;
 import io.twinlog.checker.Anomaly.Kind;
 import io.twinlog.checker.history.Elements;
 import io.twinlog.checker.history.Space;
+import io.twinlog.checker.history.Stamp;
 import io.twinlog.checker.history.Watch;
 import io.twinlog.checker.history.Watch.Change;
 import java.util.List;
@@ -29,6 +30,16 @@ class WatchAnomalyTest extends Script {
     void allInOrder() {
         delivered(FIRST, SECOND, THIRD);
         passes();
+    }
+
+    @Test
+    void aResetMayMoveADiskChangeButNotRepeatIt() {
+        Change moved = new Change(new Stamp(1, Stamp.END_OF_EPOCH + 9), D, Elements.ABSENT, Elements.of(3));
+        history.add(new Watch(Space.DISK, stamp("1.0"), Stamp.epochOnly(1), List.of(moved)));
+        passes();
+        Change published = new Change(stamp("1.2"), D, Elements.ABSENT, Elements.of(3));
+        history.add(new Watch(Space.DISK, stamp("1.0"), Stamp.epochOnly(1), List.of(published, moved)));
+        shows(Kind.WATCH, 2);
     }
 
     @Test

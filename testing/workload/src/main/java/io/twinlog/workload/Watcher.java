@@ -7,6 +7,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.client.Watch;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,10 @@ final class Watcher {
     private @Nullable Watch watch;
     private Stamp after = Stamp.NONE;
     private Stamp through = Stamp.NONE;
+    /** Whether a reset from now on says that nothing was missed, unless a gap follows it. */
+    private boolean resetIsWhole;
+    /** Such a reset, until the next event. */
+    private @Nullable Version openReset;
 
     Watcher(Context context, Space space) {
         this.context = context;
@@ -39,6 +44,7 @@ final class Watcher {
                     watch = started;
                     after = Context.stamp(started.start());
                     through = after;
+                    resetIsWhole = space == Space.DISK && client.protocolVersion() >= Wire.RELEASE_0_6_VERSION;
                     early.forEach(this::hear);
                 });
     }
@@ -48,11 +54,17 @@ final class Watcher {
             early.add(event);
             return;
         }
+        if (openReset != null) {
+            through = event instanceof WatchEvent.Gap ? through : Stamp.epochOnly(through.epoch());
+            beginAgain(openReset);
+            openReset = null;
+        }
         switch (event) {
             case WatchEvent.Changes batch -> {
                 batch.changes().forEach(this::note);
                 through = Context.stamp(batch.through());
             }
+            case WatchEvent.Reset reset when resetIsWhole -> openReset = reset.start();
             case WatchEvent.Reset reset -> beginAgain(reset.start());
             case WatchEvent.Gap gap -> beginAgain(gap.resumesAfter());
             case WatchEvent.Ended ended ->

@@ -3,6 +3,7 @@ package io.twinlog.transactions.state;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Version;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,8 @@ public sealed interface DiskCommand {
     int SETTLE = 2;
     int TIME = 3;
     int KEEP_FORMER_TABLES = 4;
+    int TIMED_COMMIT = 5;
+    int TEND_CHANGE_LOG = 6;
 
     long registration();
 
@@ -24,13 +27,21 @@ public sealed interface DiskCommand {
      *
      * @param call with a client id of zero for the store's own work, whose outcome nobody will ask for
      * @param writes both parts, as {@link Writes}
+     * @param timeMillis by the lock manager's wall clock; zero below feature level 5
      */
     record Commit(
             long registration,
             CallId call,
             byte[] result,
             @Nullable SchemaChange schemaChange,
-            byte[] writes) implements DiskCommand {
+            byte[] writes,
+            long timeMillis)
+            implements DiskCommand {
+        public Commit(
+                long registration, CallId call, byte[] result, @Nullable SchemaChange schemaChange, byte[] writes) {
+            this(registration, call, result, schemaChange, writes, 0);
+        }
+
         int bytes() {
             return result.length + writes.length;
         }
@@ -52,18 +63,40 @@ public sealed interface DiskCommand {
     /** From feature level 4. From here on the table store keeps the definitions that tables have had. */
     record KeepFormerTables(long registration) implements DiskCommand {}
 
+    /**
+     * From feature level 5. Begins the {@link ChangeLog} after {@code trustedAfter}, or changes its outline.
+     *
+     * @param firstSegment those with lower numbers are deleted
+     */
+    record TendChangeLog(
+            long registration,
+            long nowMillis,
+            Version trustedAfter,
+            boolean opensSegment,
+            int firstSegment,
+            BackupProgress backups)
+            implements DiskCommand {}
+
     default byte[] encode() {
         int bytes = this instanceof Commit commit ? commit.result().length : 0;
         ByteSink out = new ByteSink(bytes + 64).writeByte(FORMAT).writeVarLong(registration());
         switch (this) {
             case Register _ -> out.writeByte(REGISTER);
             case Commit commit -> {
-                commit.call().write(out.writeByte(COMMIT));
+                commit.call()
+                        .write(
+                                commit.timeMillis() == 0
+                                        ? out.writeByte(COMMIT)
+                                        : out.writeByte(TIMED_COMMIT).writeVarLong(commit.timeMillis()));
                 SchemaChange.write(commit.schemaChange(), out.writeBytes(commit.result()));
                 return out.writeVarLong(commit.writes().length).toByteArrayWith(commit.writes());
             }
             case Time stored -> stored.time().write(out.writeByte(TIME));
             case KeepFormerTables _ -> out.writeByte(KEEP_FORMER_TABLES);
+            case TendChangeLog tend -> {
+                tend.trustedAfter().write(out.writeByte(TEND_CHANGE_LOG).writeVarLong(tend.nowMillis()));
+                tend.backups().write(out.writeBoolean(tend.opensSegment()).writeVarLong(tend.firstSegment()));
+            }
             case Settle settle ->
                 out.writeByte(SETTLE)
                         .writeList(settle.positions(), (position, to) -> to.writeVarLong(position))
@@ -81,10 +114,25 @@ public sealed interface DiskCommand {
         }
         long registration = in.readVarLong();
         int kind = in.readByte();
+        long timeMillis = kind == TIMED_COMMIT ? in.readVarLong() : 0;
         return switch (kind) {
             case REGISTER -> new Register(registration);
-            case COMMIT ->
-                new Commit(registration, CallId.read(in), in.readBytes(), SchemaChange.read(in), in.readBytes());
+            case COMMIT, TIMED_COMMIT ->
+                new Commit(
+                        registration,
+                        CallId.read(in),
+                        in.readBytes(),
+                        SchemaChange.read(in),
+                        in.readBytes(),
+                        timeMillis);
+            case TEND_CHANGE_LOG ->
+                new TendChangeLog(
+                        registration,
+                        in.readVarLong(),
+                        Version.read(in),
+                        in.readBoolean(),
+                        in.readVarInt(),
+                        BackupProgress.read(in));
             case TIME -> new Time(registration, StoredTime.read(in));
             case KEEP_FORMER_TABLES -> new KeepFormerTables(registration);
             case SETTLE ->

@@ -14,6 +14,7 @@ public final class DiskKeys {
     static final byte OUTCOME = 'o';
     static final byte TIME = 'w';
     static final byte FORMER = 'p';
+    static final byte CHANGE_LOG = 'l';
 
     private static final int ROW_PREFIX = 1 + Integer.BYTES;
 

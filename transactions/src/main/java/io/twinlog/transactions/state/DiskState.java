@@ -41,7 +41,7 @@ public final class DiskState implements DiskMachine {
     /** @param position zero until it is settled */
     public record Committed(long diskIndex, long epoch, long position, byte[] result) {}
 
-    private record Settling(long entryIndex, long settledThrough, long settledBytes) {}
+    private record Settling(long entryIndex, long settledThrough, long settledBytes, Version changesThrough) {}
 
     private final NavigableMap<Long, DiskCommand.Commit> outbox = new TreeMap<>();
     private final Map<CallId, Committed> outcomes = new LinkedHashMap<>();
@@ -64,6 +64,8 @@ public final class DiskState implements DiskMachine {
     private long writtenBytes;
     private StoredSchema schema = new StoredSchema();
     private FormerTables formers = new FormerTables();
+    private ChangeLog changeLog = new ChangeLog();
+    private Version changesWrittenThrough = Version.ZERO;
     private @Nullable StoredTime time;
 
     public boolean isLoaded() {
@@ -133,6 +135,21 @@ public final class DiskState implements DiskMachine {
         return formers.at(at, tableIds, epoch, schema.get());
     }
 
+    /** It is another object after the table store's content was replaced, or its history given up. */
+    public ChangeLog changeLog() {
+        return changeLog;
+    }
+
+    /** The table store holds the change log up to this version at least. */
+    public Version changesWrittenThrough() {
+        return changesWrittenThrough;
+    }
+
+    /** The table as of a commit in the change log, or null if that is forgotten. */
+    public @Nullable Table tableOfCommit(Version version, int tableId) {
+        return formers.ofCommit(version, tableId, schema.get());
+    }
+
     /** Null until a lock manager has stored one. */
     public @Nullable StoredTime time() {
         return time;
@@ -171,6 +188,8 @@ public final class DiskState implements DiskMachine {
         outcomeBytes = outboxBytes = settledBytes = writtenBytes = 0;
         schema = new StoredSchema();
         formers = new FormerTables();
+        changeLog = new ChangeLog();
+        changesWrittenThrough = Version.ZERO;
         time = null;
     }
 
@@ -185,6 +204,7 @@ public final class DiskState implements DiskMachine {
                 case DiskKeys.SCHEMA -> schema.load(value);
                 case DiskKeys.TABLE -> schema.loadTable(value);
                 case DiskKeys.FORMER -> formers.load(key, value);
+                case DiskKeys.CHANGE_LOG -> changeLog.load(key, value);
                 case DiskKeys.TIME -> time = StoredTime.read(value);
                 case DiskKeys.OUTBOX -> enqueue(key.readLong(), (DiskCommand.Commit) DiskCommand.decode(row.value()));
                 case DiskKeys.OUTCOME ->
@@ -226,20 +246,45 @@ public final class DiskState implements DiskMachine {
                         .forEach(call -> abandonedThrough = Math.max(abandonedThrough, forget(call, effects)));
                 settle.positions().forEach(position -> settleOldest(position, effects));
                 if (!settle.confirmed().isEmpty() || !settle.abandoned().isEmpty()) {
-                    formers.forgetUnneeded(this::firstOutcome, effects);
+                    formers.forgetUnneeded(this::firstToName, effects);
                 }
                 writeHead(effects);
             }
-            case DiskCommand.Time stored
-            when current -> {
-                time = stored.time();
-                effects.put(
-                        DiskKeys.state(DiskKeys.TIME).toByteArray(),
-                        time.write(new ByteSink()).toByteArray());
-            }
+            case DiskCommand.Time stored when current -> storeTime(stored.time(), effects);
             case DiskCommand.KeepFormerTables _ when current -> formers.beginKeeping(effects);
+            case DiskCommand.TendChangeLog order
+            when current -> {
+                changeLog.tend(order, settledThrough, schema.get().nextId(), effects);
+                formers.forgetUnneeded(this::firstToName, effects);
+            }
             default -> {}
         }
+    }
+
+    private void storeTime(StoredTime next, WriteBatch effects) {
+        time = next;
+        effects.put(
+                DiskKeys.state(DiskKeys.TIME).toByteArray(),
+                next.write(new ByteSink()).toByteArray());
+    }
+
+    /** Repeats a commit of a continuous backup, on the tables of a full one. */
+    void redo(RedoRecord record, WriteBatch effects) {
+        LoggedCommit commit = record.commit();
+        for (int i = 0; i < commit.parts().size(); i++) {
+            TableWrites.apply(commit.parts().get(i).tableId(), record.newRows().get(i), effects);
+        }
+        if (commit.schemaChange() != null) {
+            changeSchema(commit.schemaChange(), commit.version(), effects);
+        }
+        if (commit.expiryMillis() != expiryMillis()) {
+            // What the full backup knows of the machines' uptimes may have been overtaken since.
+            storeTime(new StoredTime(commit.expiryMillis(), List.of(), time != null && time.unconfirmed()), effects);
+        }
+    }
+
+    private long expiryMillis() {
+        return time == null ? 0 : time.millis();
     }
 
     @Override
@@ -271,6 +316,8 @@ public final class DiskState implements DiskMachine {
         SchemaEdit jump = new SchemaEdit(before.revision(), revision, nextId, List.of(), List.of());
         schema.apply(new SchemaChange.Edit(jump, ""), new Version(number, 0), effects);
         // A client may hold a version of the history that was given up.
+        changeLog.erase(effects);
+        changeLog = new ChangeLog();
         formers.erase(effects);
         formers = new FormerTables();
         if (CredentialHold.put(before, "era-" + number, effects)) {
@@ -284,6 +331,7 @@ public final class DiskState implements DiskMachine {
     public void survive(List<StoredRow> state, long index, WriteBatch effects) {
         StoredState stored = new StoredState();
         state.forEach(stored::add);
+        stored.eraseChangeLog(effects);
         var _ = CredentialHold.put(stored.schema(), "recovered-" + stored.epoch() + "-" + index, effects);
     }
 
@@ -293,6 +341,7 @@ public final class DiskState implements DiskMachine {
             Settling written = unwritten.removeFirst();
             writtenThrough = written.settledThrough;
             writtenBytes = written.settledBytes;
+            changesWrittenThrough = written.changesThrough;
         }
     }
 
@@ -337,15 +386,10 @@ public final class DiskState implements DiskMachine {
         effects.delete(outboxKey(settledThrough));
         for (Writes writes = new Writes(new ByteSource(commit.writes())); writes.next(); ) {
             if (writes.onDisk()) {
-                byte[] key = DiskKeys.row(writes.tableId(), writes.key());
-                byte[] value = writes.value();
-                if (value == null) {
-                    effects.delete(key);
-                } else {
-                    effects.put(key, value);
-                }
+                writeRow(DiskKeys.row(writes.tableId(), writes.key()), writes.value(), effects);
             }
         }
+        changeLog.append(commit, version, expiryMillis(), effects);
         formers.onSettled(version, effects);
         if (commit.schemaChange() != null) {
             changeSchema(commit.schemaChange(), version, effects);
@@ -353,6 +397,14 @@ public final class DiskState implements DiskMachine {
         Committed outcome = outcomes.get(commit.call());
         if (outcome != null) {
             putOutcome(commit.call(), new Committed(settledThrough, outcome.epoch, position, outcome.result), effects);
+        }
+    }
+
+    static void writeRow(byte[] key, byte @Nullable [] value, WriteBatch effects) {
+        if (value == null) {
+            effects.delete(key);
+        } else {
+            effects.put(key, value);
         }
     }
 
@@ -364,6 +416,7 @@ public final class DiskState implements DiskMachine {
         for (TableRef table : TableRef.allOf(before)) {
             if (table.onDisk() && !kept.contains(table)) {
                 effects.deleteRange(DiskKeys.tableStart(table.id()), DiskKeys.tableStart(table.id() + 1));
+                changeLog.onDropped(table.id(), effects);
             }
         }
         if (lacksMemoryTable(before, changed)) {
@@ -373,8 +426,9 @@ public final class DiskState implements DiskMachine {
         formers.onChange(settledThrough, version, surelyThrough, PastTables.superseded(before, changed), effects);
     }
 
-    private long firstOutcome() {
-        return outcomes.values().stream().mapToLong(Committed::diskIndex).min().orElse(Long.MAX_VALUE);
+    /** No earlier commit needs the names that its columns had. */
+    private long firstToName() {
+        return outcomes.values().stream().mapToLong(Committed::diskIndex).reduce(changeLog.startIndex(), Math::min);
     }
 
     /** The highest position in this epoch that an outcome got before the reset, or zero. */
@@ -414,7 +468,9 @@ public final class DiskState implements DiskMachine {
     }
 
     private void writeHead(WriteBatch effects) {
-        unwritten.add(new Settling(applied, settledThrough, settledBytes));
+        unwritten.add(new Settling(
+                applied, settledThrough, settledBytes, changeLog.head().version()));
+        changeLog.writeHead(effects);
         ByteSink head = new ByteSink().writeByte(FORMAT).writeVarLong(epoch);
         head.writeVarLong(registration).writeVarLong(registeredAt);
         head.writeVarLong(settledThrough).writeVarLong(abandonedThrough).writeVarLong(memoryTableDroppedAt);

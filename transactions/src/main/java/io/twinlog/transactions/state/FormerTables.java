@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What {@link PastTables} is to the memory log, for the settled changes in the table store. The outcome of a disk commit
- * outlasts a reset, and so must the names of its columns. A definition goes with the last outcome before its change, or
- * sooner if room is short.
+ * outlasts a reset, and so must the names of its columns. A definition goes with the last outcome before its change, and the
+ * last such commit in the {@link ChangeLog}, or sooner if room is short.
  */
 final class FormerTables {
     private static final long MOST_BYTES = 512 << 10;
@@ -131,6 +131,22 @@ final class FormerTables {
             effects.delete(oldest.key());
         }
         writeHead(from, effects);
+    }
+
+    /** The table as of a settled commit's final version, or null if that is forgotten. */
+    @Nullable
+    Table ofCommit(Version version, int tableId, Schema settled) {
+        if (settled.identities().isUnchangedSince(tableId, version)) {
+            return settled.withId(tableId);
+        } else if (knownFrom == null || version.compareTo(knownFrom) < 0) {
+            return null;
+        }
+        for (Former former : formers) {
+            if (former.tableId == tableId && former.until.compareTo(version) > 0) {
+                return Table.read(new ByteSource(former.definition));
+            }
+        }
+        return settled.withId(tableId);
     }
 
     private void add(Former former) {

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryEntry {
     private static final int FORMAT = 1;
     private static final Kind[] KINDS = Kind.values();
+    /** From feature level 5: a publish that begins with its commit's time. */
+    private static final int TIMED_PUBLISH = 0x40;
 
     public enum Kind {
         /** Starts a registration. The first of an epoch also gives the schema and the disk position to start from. */
@@ -39,6 +41,7 @@ public final class MemoryEntry {
     private long sequence;
     private long diskIndex;
     private long settledThrough;
+    private long timeMillis;
     private @Nullable SchemaChange schemaChange;
     private @Nullable DeleteCause cause;
     private int writes;
@@ -94,7 +97,12 @@ public final class MemoryEntry {
     }
 
     public static void publish(ByteSink out, long diskIndex, long settledThrough, DiskCommand.Commit commit) {
-        out.writeByte(Kind.PUBLISH.ordinal()).writeVarLong(diskIndex).writeVarLong(settledThrough);
+        if (commit.timeMillis() == 0) {
+            out.writeByte(Kind.PUBLISH.ordinal());
+        } else {
+            out.writeByte(TIMED_PUBLISH).writeVarLong(commit.timeMillis());
+        }
+        out.writeVarLong(diskIndex).writeVarLong(settledThrough);
         SchemaChange.write(commit.schemaChange(), out);
         out.writeInt(commit.writes().length).writeRaw(commit.writes());
     }
@@ -107,7 +115,14 @@ public final class MemoryEntry {
         if (!in.hasRemaining()) {
             return false;
         }
-        kind = in.readEnum(KINDS);
+        if (in.array()[in.position()] == TIMED_PUBLISH) {
+            in.skip(1);
+            kind = Kind.PUBLISH;
+            timeMillis = in.readVarLong();
+        } else {
+            kind = in.readEnum(KINDS);
+            timeMillis = 0;
+        }
         writesLength = 0;
         schemaChange = null;
         cause = null;
@@ -209,7 +224,12 @@ public final class MemoryEntry {
         return sequence;
     }
 
-    long diskIndex() {
+    /** The time of the disk commit that it publishes, or zero. */
+    public long timeMillis() {
+        return timeMillis;
+    }
+
+    public long diskIndex() {
         return diskIndex;
     }
 

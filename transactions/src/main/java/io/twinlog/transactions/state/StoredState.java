@@ -7,6 +7,7 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The epoch and the schema in a table store that no node is using, such as a backup's. */
@@ -14,11 +15,17 @@ public final class StoredState {
     private final List<StoredRow> rows = new ArrayList<>();
     private final List<SchemaChange> unsettled = new ArrayList<>();
     private @Nullable DiskState settling;
+    private int unsettledCommits;
 
     /** Takes each row under {@link StoreKeys#ENGINE}, in order, and keeps little of them. */
     public void add(StoredRow row) {
         int kind = kindOf(row);
-        if (kind == DiskKeys.HEAD || kind == DiskKeys.SCHEMA || kind == DiskKeys.TABLE) {
+        unsettledCommits += kind == DiskKeys.OUTBOX ? 1 : 0;
+        if (kind == DiskKeys.HEAD
+                || kind == DiskKeys.SCHEMA
+                || kind == DiskKeys.TABLE
+                || kind == DiskKeys.TIME
+                || kind == DiskKeys.CHANGE_LOG) {
             rows.add(row);
         } else if (kind == DiskKeys.OUTBOX
                 && DiskCommand.decode(row.value()) instanceof DiskCommand.Commit commit
@@ -34,11 +41,45 @@ public final class StoredState {
      */
     public void finish(StoredRow row, WriteBatch effects) {
         if (kindOf(row) == DiskKeys.OUTBOX) {
-            settling = settling != null ? settling : loaded();
-            settling.settleStored(row, effects);
+            settling().settleStored(row, effects);
         } else if (kindOf(row) == DiskKeys.OUTCOME || kindOf(row) == DiskKeys.FORMER) {
             effects.delete(row.key());
         }
+    }
+
+    /** The state that takes further commits. It keeps no change log. */
+    private DiskState settling() {
+        if (settling == null) {
+            settling = new DiskState();
+            settling.load(rows.stream()
+                    .filter(row -> kindOf(row) != DiskKeys.CHANGE_LOG)
+                    .toList());
+        }
+        return settling;
+    }
+
+    /** Repeats the next commit of a continuous backup. The other methods go on describing the tables as they were. */
+    public void redo(RedoRecord record, WriteBatch effects) {
+        settling().redo(record, effects);
+    }
+
+    /** The end of the change log, if there is one. */
+    public Optional<ChangePosition> changeLogHead() {
+        return Optional.of(loaded().changeLog()).filter(ChangeLog::hasBegun).map(ChangeLog::head);
+    }
+
+    public int unsettledCommits() {
+        return unsettledCommits;
+    }
+
+    /** A new cluster must begin its own, since a watcher may have seen commits that these tables lack. */
+    public void eraseChangeLog(WriteBatch effects) {
+        loaded().changeLog().erase(effects);
+    }
+
+    /** A time that the clock by which rows expire had reached, if any was stored. */
+    public Optional<Long> expiryMillis() {
+        return Optional.ofNullable(loaded().time()).map(StoredTime::millis);
     }
 
     private static int kindOf(StoredRow row) {

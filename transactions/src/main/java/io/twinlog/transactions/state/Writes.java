@@ -108,6 +108,10 @@ public final class Writes {
         return copy(value, valueLength);
     }
 
+    void writeOldDiskRow(ByteSink out) {
+        out.writeOptionalBytes(array(), oldValue, oldValueLength);
+    }
+
     boolean replacesDiskRow() {
         return onDisk && oldValueLength != NONE;
     }

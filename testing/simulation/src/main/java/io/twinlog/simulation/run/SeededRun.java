@@ -7,10 +7,12 @@ import io.twinlog.checker.Checker;
 import io.twinlog.checker.Report;
 import io.twinlog.checker.history.History;
 import io.twinlog.client.Twinlog;
+import io.twinlog.node.leader.ChangeRetention;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.brokers.Brokers;
 import io.twinlog.simulation.checks.Agreement;
+import io.twinlog.simulation.checks.ContinuousBackup;
 import io.twinlog.simulation.checks.Epochs;
 import io.twinlog.simulation.checks.Fullness;
 import io.twinlog.simulation.checks.NoDeadCall;
@@ -67,11 +69,14 @@ public final class SeededRun {
     private final @Nullable Brokers brokers;
     private final @Nullable KeyedWrites keyedWrites;
     private final @Nullable ExpiringRows expiringRows;
+    private final @Nullable ContinuousBackup backup;
+
+    private boolean churns;
 
     private SeededRun(long seed, World world) {
         this.world = world;
         dice = world.dice().fork();
-        setup = Setup.choose(dice, trustsDisks(seed));
+        setup = Setup.choose(dice, trustsDisks(seed), changeRetention(seed));
         world.trace().note("* {}", setup);
         cluster = new SimulatedCluster(world, setup.seats(), setup::configure);
         cluster.network().setWeather(setup.weather());
@@ -102,6 +107,20 @@ public final class SeededRun {
         brokers = hasBrokers(seed) ? new Brokers(cluster, dice.fork(), bursts) : null;
         expiringRows = hasExpiry(seed) ? new ExpiringRows(cluster, bursts, dice.fork()) : null;
         keyedWrites = hasExpiry(seed) ? new KeyedWrites(cluster, bursts, dice.fork()) : null;
+        backup = hasBackup(seed)
+                ? new ContinuousBackup(
+                        cluster, () -> churns || !changeRetention(seed).equals(ChangeRetention.DEFAULT))
+                : null;
+    }
+
+    /** One seed in five follows the change log. */
+    private static boolean hasBackup(long seed) {
+        return seed % 5 == 1;
+    }
+
+    /** In two seeds of seven that log is cut all the time. */
+    private static ChangeRetention changeRetention(long seed) {
+        return seed % 7 < 2 ? new ChangeRetention(Duration.ofSeconds(4), 16_000) : ChangeRetention.DEFAULT;
     }
 
     /** Waiting for leases to run out makes a run longer, so only one seed in eight has them. */
@@ -171,7 +190,8 @@ public final class SeededRun {
         CompletableFuture<Boolean> loaded = new CompletableFuture<>();
         cluster.nodes().forEach(node -> world.after(dice.spread(1, 20 * MILLISECOND), () -> operator.start(node)));
         workload.start(() -> loaded.complete(true));
-        if (dice.chance(0.6)) {
+        churns = dice.chance(0.6);
+        if (churns) {
             churn.start();
         }
         boolean faultsWhileFounding = dice.chance(0.1);
@@ -291,6 +311,9 @@ public final class SeededRun {
             throw new AssertionError("history: " + report.anomalies().getFirst().kind() + "\n" + report);
         }
         checkAtRest();
+        if (backup != null) {
+            backup.check(operator.seated().getFirst());
+        }
     }
 
     private void rollBack() {

@@ -8,6 +8,7 @@ import io.twinlog.cluster.ClusterSettings.Links;
 import io.twinlog.cluster.ClusterSettings.Sizes;
 import io.twinlog.cluster.ClusterSettings.Timing;
 import io.twinlog.node.NodeSettings;
+import io.twinlog.node.leader.ChangeRetention;
 import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.simulation.faults.FaultKind;
 import io.twinlog.simulation.faults.FullTables;
@@ -34,7 +35,7 @@ record Setup(
         int racks,
         EngineSettings engine) {
 
-    static Setup choose(Dice dice, boolean trustDisks) {
+    static Setup choose(Dice dice, boolean trustDisks, ChangeRetention retention) {
         Duration silence = dice.nextBoolean() ? Timing.DEFAULT.silence() : Duration.ofMillis(200);
         List<FaultKind> faults =
                 List.copyOf(dice.some(List.of(FaultKind.values()), dice.pick(1, 2, 3, 4, 5, 7, 10, 99)));
@@ -51,7 +52,7 @@ record Setup(
                 chooseSizes(dice),
                 chooseLinks(dice),
                 dice.pick(0, 0, 0, 2, 3, 4),
-                chooseEngine(dice, faults.contains(FaultKind.FULL_TABLES)));
+                chooseEngine(dice, faults.contains(FaultKind.FULL_TABLES)).with(retention));
     }
 
     private static Sizes chooseSizes(Dice dice) {

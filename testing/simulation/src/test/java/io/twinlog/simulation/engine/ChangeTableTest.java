@@ -24,6 +24,8 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
+import io.twinlog.node.leader.ChangeRetention;
+import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
@@ -49,6 +51,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeTableTest extends EngineScenario {
+    /** The change log keeps former names, so it must soon be empty. */
+    @Override
+    EngineSettings settings() {
+        return EngineSettings.DEFAULT.with(new ChangeRetention(Duration.ofSeconds(1), 1 << 30));
+    }
+
     private static final TableChange ADD_TIER = NONE.add("tier", INT64, Value.of(7));
 
     /** The place of {@link #db} among the cluster's clients. */

@@ -10,6 +10,8 @@ import io.twinlog.client.Result;
 import io.twinlog.client.Row;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
+import io.twinlog.node.leader.ChangeRetention;
+import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
@@ -18,6 +20,7 @@ import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.world.Time;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -31,6 +34,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables and indexes that come and go while they are in use. */
 class SchemaTest extends EngineScenario {
+    /** The change log keeps a note of each commit, so it must soon be empty. */
+    @Override
+    EngineSettings settings() {
+        return EngineSettings.DEFAULT.with(new ChangeRetention(Duration.ofSeconds(1), 1 << 30));
+    }
+
     private static final IndexDefinition BY_COUNT = new IndexDefinition("by_count", List.of("count"), false);
     private static final IndexDefinition UNIQUE = new IndexDefinition("by_count", List.of("count"), true);
 

@@ -241,7 +241,8 @@ class WatchedSchemaTest extends EngineScenario {
         create(wide);
         Version start = run(_ -> {}).version();
         await(increment(db, "a", DISK));
-        for (int column = 0; column < 40; column++) {
+        run(steps -> steps.put(table, id("a")));
+        for (int column = 0; column < 250; column++) {
             change(table, TableChange.NONE.rename("c" + column, "d" + column));
         }
         return start;

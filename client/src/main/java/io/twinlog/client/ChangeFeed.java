@@ -1,0 +1,149 @@
+package io.twinlog.client;
+
+import io.twinlog.client.internal.Timing;
+import io.twinlog.protocol.ChangePage;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.Wire;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Feeds a watch of several disk tables, by polling the change log. */
+final class ChangeFeed implements Watch.Source {
+    private static final long PERIOD = 100 * Timing.MS;
+    private static final long LONGEST_SILENCE = 2000 * Timing.MS;
+
+    private final ChangeReader reader;
+    private final Calls calls;
+    private final Calls opening;
+    private final @Nullable Version after;
+    private final Consumer<Version> onStarted;
+    private final Consumer<Throwable> onRefused;
+    private volatile long followingUntil;
+    private volatile boolean awaitsListener;
+    private boolean stopped;
+    private int failures;
+
+    /** @param opening its terms apply to the start alone */
+    ChangeFeed(
+            ChangeReader reader,
+            Calls opening,
+            @Nullable Version after,
+            Consumer<Version> onStarted,
+            Consumer<Throwable> onRefused) {
+        this.reader = reader;
+        this.calls = reader.calls;
+        this.opening = opening;
+        this.after = after;
+        this.onStarted = onStarted;
+        this.onRefused = onRefused;
+    }
+
+    @Override
+    public void start() {
+        var unused = new Reads(opening, false)
+                .versionAsync()
+                .thenCompose(this::checkTables)
+                .whenComplete((start, error) -> {
+                    if (error == null) {
+                        onStarted.accept(start);
+                        poll();
+                    } else {
+                        onRefused.accept(TwinlogException.unwrap(error));
+                    }
+                });
+    }
+
+    /** Gives the version after which the watch begins. */
+    private CompletableFuture<Version> checkTables(Version now) {
+        if (calls.core().catalog().protocolVersion() < Wire.RELEASE_0_6_VERSION) {
+            throw TwinlogException.of(ErrorCode.INCOMPATIBLE, "a watch of several tables needs feature level 5");
+        } else if (after != null && after.compareTo(now) > 0) {
+            throw TwinlogException.of(
+                    ErrorCode.BAD_REQUEST, "version " + after + " is in the future; the latest is " + now);
+        }
+        reader.through = now;
+        return reader.readPage(now).thenApply(empty -> {
+            reader.through = after == null ? now : after;
+            followingUntil = calls.timing().now() + LONGEST_SILENCE;
+            return reader.through;
+        });
+    }
+
+    void poll() {
+        long askedAt = calls.timing().now();
+        if (!stopped) {
+            whenDone(new Reads(calls, false).versionAsync(), until -> readThrough(until, askedAt));
+        }
+    }
+
+    private void readThrough(Version until, long askedAt) {
+        if (reader.through.compareTo(until) >= 0) {
+            failures = 0;
+            followingUntil = askedAt + LONGEST_SILENCE;
+            calls.driver()
+                    .scheduleBeyondClose(
+                            Math.max(0, askedAt + PERIOD - calls.timing().now()), this::poll);
+        } else if (!stopped) {
+            whenDone(reader.readPage(until), page -> deliver(page, () -> readThrough(until, askedAt)));
+        }
+    }
+
+    private void deliver(ChangePage page, Runnable then) {
+        if (page.isGap()) {
+            reader.skipTo(page.through());
+            then.run();
+        } else {
+            awaitsListener = true;
+            reader.deliver(page, () -> {
+                awaitsListener = false;
+                then.run();
+            });
+        }
+    }
+
+    private <T> void whenDone(CompletableFuture<T> answer, Consumer<T> then) {
+        var unused = answer.thenAccept(then).exceptionally(error -> {
+            onFailure(TwinlogException.unwrap(error));
+            return null;
+        });
+    }
+
+    private void onFailure(Throwable error) {
+        if (!(error instanceof TwinlogException)) {
+            Calls.report(error);
+        }
+        if (error instanceof TwinlogException cause && !isPassing(cause)) {
+            if (cause.code() == ErrorCode.NO_SUCH_TABLE) {
+                reader.skipTo(reader.through);
+            }
+            stop();
+            reader.tell(new WatchEvent.Ended(cause));
+        } else {
+            calls.driver().scheduleBeyondClose(calls.timing().backoff(failures++), this::poll);
+        }
+    }
+
+    static boolean isPassing(Throwable error) {
+        return TwinlogException.unwrap(error) instanceof TwinlogException refusal
+                && refusal.code().retryable()
+                && !(refusal instanceof TwinlogException.Closed);
+    }
+
+    @Override
+    public boolean isFollowing() {
+        return calls.timing().now() < followingUntil;
+    }
+
+    @Override
+    public boolean isPaused() {
+        return awaitsListener;
+    }
+
+    @Override
+    public void stop() {
+        stopped = true;
+        followingUntil = 0;
+    }
+}

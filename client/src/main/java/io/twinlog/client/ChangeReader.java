@@ -1,0 +1,106 @@
+package io.twinlog.client;
+
+import io.twinlog.client.internal.ColumnNames;
+import io.twinlog.protocol.ChangePage;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.ChangePageCodec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A watch's place in the change log. It turns pages of that log into events. Only the event thread may use it. */
+final class ChangeReader {
+    final Calls calls;
+    final List<String> tables;
+    private final List<Value> prefix;
+    private final Mailbox mailbox;
+    private final Consumer<WatchEvent> listener;
+
+    /** The listener has been sent all up to this version. */
+    Version through = Version.ZERO;
+
+    /**
+     * The disk index of the last commit that the listener got as it was published. If a reset has since moved that commit or
+     * earlier ones to the end of their epoch, they come again, with that index in their versions.
+     */
+    long lastDiskIndex;
+
+    ChangeReader(Calls calls, List<String> tables, List<Value> prefix, Mailbox mailbox, Consumer<WatchEvent> listener) {
+        this.calls = calls.inEpoch(0).onAnyNode().regardless();
+        this.tables = tables;
+        this.prefix = prefix;
+        this.mailbox = mailbox;
+        this.listener = listener;
+    }
+
+    CompletableFuture<ChangePage> readPage(Version until) {
+        return calls.call(new Command.ReadChanges(tables, prefix, through, until))
+                .thenApply(result -> ChangePageCodec.decode(result.encoded()));
+    }
+
+    /** Sends a page that is no gap to the listener, and goes on, on the event thread, once that has dealt with it. */
+    void deliver(ChangePage page, Runnable then) {
+        List<WatchEvent.Change> changes = changesOf(page);
+        if (!changes.isEmpty()) {
+            enter(page.epoch());
+            through = page.through().epoch() == page.epoch()
+                    ? page.through()
+                    : changes.get(changes.size() - 1).version();
+            tell(new WatchEvent.Changes(changes, through));
+        }
+        enter(page.through().epoch());
+        if (through.compareTo(page.through()) < 0) {
+            through = page.through();
+            tell(new WatchEvent.Changes(new ArrayList<>(), through));
+        }
+        mailbox.execute(() -> calls.driver().execute(then));
+    }
+
+    private List<WatchEvent.Change> changesOf(ChangePage page) {
+        List<WatchEvent.Change> changes = new ArrayList<>();
+        Map<Table, ColumnNames> known = new HashMap<>();
+        for (ChangePage.Run run : page.runs()) {
+            ColumnNames names = known.computeIfAbsent(run.table(), this::namesOf);
+            for (Reply.Change change : run.changes()) {
+                long diskIndex = change.position() - Version.END_OF_EPOCH;
+                if (diskIndex < 0 || diskIndex > lastDiskIndex || page.epoch() != through.epoch()) {
+                    changes.add(Watch.decode(change, page.epoch(), run.table().id(), names));
+                }
+            }
+        }
+        return changes;
+    }
+
+    private ColumnNames namesOf(Table table) {
+        Schema newest = calls.core().catalog().newest();
+        return calls.core().catalog().namesOf(Schema.ofOnly(List.of(table)).with(newest.identities()));
+    }
+
+    /** Tells the listener that changes up to this version were missed. */
+    void skipTo(Version version) {
+        enter(version.epoch());
+        through = version;
+        tell(new WatchEvent.Gap(version));
+    }
+
+    /** Tells the listener of a reset, unless it is in this epoch already. */
+    void enter(long epoch) {
+        if (epoch > through.epoch()) {
+            through = new Version(epoch, 0);
+            lastDiskIndex = 0;
+            tell(new WatchEvent.Reset(through));
+        }
+    }
+
+    void tell(WatchEvent event) {
+        mailbox.execute(() -> listener.accept(event));
+    }
+}

@@ -1,0 +1,198 @@
+package io.twinlog.client;
+
+import io.twinlog.client.internal.Decoding;
+import io.twinlog.client.internal.Subscription;
+import io.twinlog.client.internal.Timing;
+import io.twinlog.protocol.ChangePage;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Storage;
+import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.Wire;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands between a subscription and its listener. Where the stream of a disk table has a gap or a reset, it reads the missing
+ * changes from the change log, and holds back what follows until they are delivered.
+ */
+final class GapFiller implements Subscription.Listener {
+    /** A client may be able to reach only a read replica, which has no change log. */
+    private static final long PATIENCE = 30_000 * Timing.MS;
+
+    private final ChangeReader reader;
+    private final Subscription.Listener next;
+    private final BooleanSupplier hasNode;
+    /** Changes count as unread while they are here, so the subscription pauses if they are many. */
+    private final Deque<Runnable> held = new ArrayDeque<>();
+
+    private volatile @Nullable Version fillingUntil;
+    private long giveUpAt;
+    private int failures;
+    private boolean ended;
+    /** Whether the subscription's last event was a loss which the listener was spared. */
+    private boolean spared;
+    /** Whether the listener's last event was a gap. */
+    private boolean skipped;
+
+    /** @param hasNode whether the subscription is in touch with the cluster */
+    GapFiller(ChangeReader reader, Subscription.Listener next, BooleanSupplier hasNode) {
+        this.reader = reader;
+        this.next = next;
+        this.hasNode = hasNode;
+    }
+
+    /** Any thread may ask. */
+    boolean isFilling() {
+        return fillingUntil != null;
+    }
+
+    @Override
+    public void onStarted(Version after) {
+        reader.through = after;
+        next.onStarted(after);
+    }
+
+    @Override
+    public void onChanges(Reply.Changes batch, Schema names, Decoding shared, Runnable finished) {
+        inTurn(() -> {
+            next.onChanges(batch, names, shared, finished);
+            reader.through = batch.through();
+            if (!batch.changes().isEmpty()) {
+                reader.lastDiskIndex =
+                        batch.changes().get(batch.changes().size() - 1).diskIndex();
+            }
+            spared = false;
+            skipped = false;
+        });
+    }
+
+    @Override
+    public void onReset(Version start) {
+        inTurn(() -> {
+            if (start.epoch() > reader.through.epoch() && isInChangeLog()) {
+                fill(start);
+            } else {
+                reader.through = start;
+                next.onReset(start);
+            }
+        });
+    }
+
+    @Override
+    public void onGap(Version resumesAfter) {
+        inTurn(() -> {
+            if (skipped && resumesAfter.equals(reader.through)) {
+                return;
+            }
+            if (isInChangeLog()) {
+                fill(resumesAfter);
+            } else {
+                skipTo(resumesAfter);
+            }
+        });
+    }
+
+    @Override
+    public void onEnded(Reply.Failed why) {
+        ended = true;
+        Version until = fillingUntil;
+        if (until != null) {
+            skipTo(until);
+            release();
+        }
+        if (spared && why.code() == ErrorCode.NO_SUCH_TABLE) {
+            // The subscription takes that loss to cover the table's last changes.
+            skipTo(reader.through);
+        }
+        next.onEnded(why);
+    }
+
+    private void inTurn(Runnable event) {
+        if (isFilling()) {
+            held.add(event);
+        } else {
+            event.run();
+        }
+    }
+
+    private boolean isInChangeLog() {
+        return reader.through.epoch() > 0
+                && reader.calls.core().catalog().protocolVersion() >= Wire.RELEASE_0_6_VERSION
+                && reader.calls
+                        .core()
+                        .catalog()
+                        .newest()
+                        .find(reader.tables.get(0))
+                        .filter(table -> table.definition().storage() == Storage.DISK)
+                        .isPresent();
+    }
+
+    private void fill(Version until) {
+        if (ended) {
+            skipTo(until);
+            return;
+        }
+        fillingUntil = until;
+        noteProgress();
+        readPage(until);
+    }
+
+    private void noteProgress() {
+        giveUpAt = reader.calls.timing().now() + PATIENCE;
+        failures = 0;
+    }
+
+    private void readPage(Version until) {
+        if (!ended) {
+            var unused = reader.readPage(until).whenComplete((page, error) -> {
+                if (!ended) {
+                    onAnswer(until, page, error);
+                }
+            });
+        }
+    }
+
+    private void onAnswer(Version until, ChangePage page, @Nullable Throwable error) {
+        Timing timing = reader.calls.timing();
+        if (error == null && !page.isGap()) {
+            reader.deliver(page, () -> onDelivered(until));
+            return;
+        } else if (!hasNode.getAsBoolean()) {
+            giveUpAt = timing.now() + PATIENCE;
+        }
+        if (error != null && ChangeFeed.isPassing(error) && timing.now() < giveUpAt) {
+            reader.calls.driver().schedule(timing.backoff(failures++), () -> readPage(until));
+        } else {
+            skipTo(until);
+            release();
+        }
+    }
+
+    private void onDelivered(Version until) {
+        noteProgress();
+        if (reader.through.compareTo(until) < 0) {
+            readPage(until);
+        } else {
+            spared = true;
+            skipped = false;
+            release();
+        }
+    }
+
+    private void skipTo(Version version) {
+        reader.skipTo(version);
+        spared = false;
+        skipped = true;
+    }
+
+    private void release() {
+        fillingUntil = null;
+        while (!held.isEmpty() && !isFilling()) {
+            held.remove().run();
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package io.twinlog.node.leader;
+
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.protocol.Version;
+import io.twinlog.transactions.state.BackupProgress;
+import io.twinlog.transactions.state.ChangeLog;
+import io.twinlog.transactions.state.ChangeLog.Segment;
+import io.twinlog.transactions.state.DiskCommand;
+import io.twinlog.transactions.state.Invalidation;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Begins the {@link ChangeLog}, cuts it to its retention, and stores there what backups report. */
+public final class ChangeLogKeeper {
+    /** A segment is closed at this share of the time or of the bytes. */
+    private static final int SEGMENTS = 16;
+
+    private static final long FIRST_LOOK_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    private final EngineContext context;
+    private final long registration;
+    private final Settler settler;
+    private final ChangeRetention retention;
+    /** Each look at the wall clock cuts one segment at most, so a clock that jumps does not empty the log. */
+    private final long lookPeriodNanos;
+
+    private long nextLookNanos;
+    private long proposedIndex;
+    private Version invalidatedAt = Version.ZERO;
+    private BackupProgress reported = BackupProgress.NONE;
+
+    ChangeLogKeeper(EngineContext context, long registration, Settler settler) {
+        this.context = context;
+        this.registration = registration;
+        this.settler = settler;
+        retention = context.settings().changeRetention();
+        lookPeriodNanos = retention.time().toNanos() / (2 * SEGMENTS);
+        nextLookNanos = context.clock().nowNanos() + Math.min(lookPeriodNanos, FIRST_LOOK_NANOS);
+        readInvalidation();
+    }
+
+    /** The note goes with its epoch, and a watch may resume in a later one. */
+    void readInvalidation() {
+        long position = Invalidation.DISK.notedIn(context.memory());
+        if (position >= 0) {
+            invalidatedAt = new Version(context.memory().epoch(), position + 1);
+        }
+    }
+
+    public void report(BackupProgress news) {
+        reported = reported.updatedBy(news);
+    }
+
+    /** Returns the nanoseconds until it has more to do. */
+    long poll(long nowNanos) {
+        if (context.logs().featureLevel() < FeatureLevel.RELEASE_0_6
+                || context.disk().applied() < proposedIndex) {
+            return Long.MAX_VALUE;
+        }
+        boolean looks = nowNanos >= nextLookNanos;
+        nextLookNanos = looks ? nowNanos + lookPeriodNanos : nextLookNanos;
+        if (log().hasBegun()) {
+            tend(looks);
+        } else {
+            // From here on, exactly the commits after the committed position are still to be settled.
+            settler.settlePublished();
+            propose(
+                    new Version(
+                            context.memory().epoch(),
+                            context.memory().committed().position()),
+                    false,
+                    0);
+        }
+        return nextLookNanos - nowNanos;
+    }
+
+    private void tend(boolean byTime) {
+        List<Segment> segments = log().segments();
+        long millis = retention.time().toMillis();
+        long openBytes = log().bytesFrom(segments.getLast());
+        boolean opens = openBytes > retention.bytes() / SEGMENTS
+                || (byTime && openBytes > 0 && ageMillis(segments.getLast()) >= millis / SEGMENTS);
+        int kept = byTime && segments.size() > 1 && ageMillis(segments.get(1)) >= millis ? 1 : 0;
+        while (kept + 1 < segments.size() && log().bytesFrom(segments.get(kept + 1)) >= retention.bytes()) {
+            kept++;
+        }
+        if (opens
+                || kept > 0
+                || invalidatedAt.compareTo(log().trustedAfter()) > 0
+                || !reported.equals(BackupProgress.NONE)) {
+            propose(
+                    Collections.max(List.of(invalidatedAt, log().trustedAfter())),
+                    opens,
+                    segments.get(kept).number());
+        }
+    }
+
+    /** A segment that a fast clock has dated must not stay until that date. */
+    private long ageMillis(Segment segment) {
+        return Math.abs(context.clock().wallMillis() - segment.openedMillis());
+    }
+
+    private void propose(Version trustedAfter, boolean opensSegment, int firstSegment) {
+        DiskCommand order = new DiskCommand.TendChangeLog(
+                registration,
+                context.clock().wallMillis(),
+                trustedAfter,
+                opensSegment,
+                firstSegment,
+                log().backups().updatedBy(reported));
+        reported = BackupProgress.NONE;
+        proposedIndex = context.logs().proposeDisk(order.encode());
+    }
+
+    private ChangeLog log() {
+        return context.disk().changeLog();
+    }
+}

@@ -1,0 +1,178 @@
+package io.twinlog.node.watches;
+
+import io.twinlog.ports.Store;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.ChangePage;
+import io.twinlog.protocol.DeleteCause;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Version;
+import io.twinlog.transactions.state.ChangeLog;
+import io.twinlog.transactions.state.ChangeLog.Segment;
+import io.twinlog.transactions.state.DiskState;
+import io.twinlog.transactions.state.LoggedCommit;
+import io.twinlog.transactions.state.RedoPage;
+import io.twinlog.transactions.state.RedoRecord;
+import io.twinlog.transactions.state.TableWrites;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/** Consecutive commits of one epoch that were read from the {@link ChangeLog}, with their writes to some tables. */
+final class ChangeLogSlice {
+    private static final int MOST_COMMITS = 2048;
+
+    private record Write(LoggedCommit commit, int tableId) {}
+
+    private final List<LoggedCommit> commits = new ArrayList<>();
+    private final List<Write> writes = new ArrayList<>();
+    /** For each write, unless its table has been dropped. */
+    private List<Optional<byte[]>> rows = List.of();
+
+    private Version through;
+    private long bytes;
+
+    private ChangeLogSlice(Version through) {
+        this.through = through;
+    }
+
+    /** The log must reach {@code after}, both now and when this is done, and the store must have all up to {@code until}. */
+    static void read(
+            Store store,
+            ChangeLog log,
+            Version after,
+            Version until,
+            IntPredicate tables,
+            int maxBytes,
+            Consumer<ChangeLogSlice> done) {
+        ChangeLogSlice slice = new ChangeLogSlice(until);
+        if (after.compareTo(until) >= 0 || after.compareTo(log.head().version()) >= 0) {
+            done.accept(slice);
+            return;
+        }
+        Segment segment = slice.keepToSegment(log, after);
+        byte[] from = Keys.successor(segment.key(ChangeLog.COMMITS, after));
+        byte[] to = Keys.successor(segment.key(ChangeLog.COMMITS, slice.through));
+        store.scan(from, to, MOST_COMMITS, maxBytes, page -> {
+            slice.choose(page, tables, maxBytes);
+            List<byte[]> keys = slice.writes.stream()
+                    .map(write -> segment.key(write.tableId, write.commit.version()))
+                    .toList();
+            store.get(keys, found -> {
+                slice.rows = found;
+                done.accept(slice);
+            });
+        });
+    }
+
+    private Segment keepToSegment(ChangeLog log, Version after) {
+        Iterator<Segment> newestFirst = log.segments().reversed().iterator();
+        Segment segment = newestFirst.next();
+        for (; segment.after().compareTo(after) > 0; segment = newestFirst.next()) {
+            through = earlier(through, segment.after());
+        }
+        return segment;
+    }
+
+    private static Version earlier(Version one, Version other) {
+        return Collections.min(List.of(one, other));
+    }
+
+    private void choose(Store.Page page, IntPredicate tables, int maxBytes) {
+        for (StoredRow row : page.rows()) {
+            LoggedCommit commit = LoggedCommit.read(new ByteSource(row.value()));
+            if (bytes >= maxBytes || (!commits.isEmpty() && commit.version().epoch() != epoch())) {
+                break;
+            }
+            commits.add(commit);
+            for (LoggedCommit.Part part : commit.parts()) {
+                if (tables.test(part.tableId())) {
+                    writes.add(new Write(commit, part.tableId()));
+                    bytes += part.bytes();
+                }
+            }
+        }
+        if (page.more() || commits.size() < page.rows().size()) {
+            through = commits.getLast().version();
+        }
+    }
+
+    private long epoch() {
+        return commits.isEmpty() ? 0 : commits.getFirst().version().epoch();
+    }
+
+    Version through() {
+        return through;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    /** For a slice of all tables. */
+    RedoPage forBackup(ChangeLog log) {
+        if (rows.contains(Optional.<byte[]>empty())) {
+            return new RedoPage(true, through, log.head(), List.of());
+        }
+        Iterator<Optional<byte[]>> stored = rows.iterator();
+        List<RedoRecord> records = new ArrayList<>();
+        for (LoggedCommit commit : commits) {
+            List<byte[]> newRows = new ArrayList<>();
+            commit.parts()
+                    .forEach(
+                            _ -> newRows.add(TableWrites.newRowsOf(stored.next().orElseThrow())));
+            records.add(new RedoRecord(commit, newRows));
+        }
+        return new RedoPage(false, through, log.head(), records);
+    }
+
+    /** @param schema has all of the slice's tables, and is no older than the disk's */
+    ChangePage forWatch(Version after, Version until, byte[] prefix, Schema schema, DiskState disk) {
+        List<ChangePage.Run> runs = new ArrayList<>();
+        Map<Table, Table> shown = new HashMap<>();
+        for (int i = 0; i < writes.size(); i++) {
+            LoggedCommit commit = writes.get(i).commit;
+            if (commit.version().compareTo(after) <= 0 || commit.version().compareTo(until) > 0) {
+                continue;
+            }
+            Table latest = Objects.requireNonNull(schema.withId(writes.get(i).tableId));
+            Table then = disk.tableOfCommit(commit.version(), latest.id());
+            if (then == null || rows.get(i).isEmpty()) {
+                return ChangePage.gapThrough(until);
+            }
+            List<Reply.Change> changes = changesIn(rows.get(i).orElseThrow(), commit, prefix, latest, schema);
+            if (!changes.isEmpty()) {
+                runs.add(new ChangePage.Run(shown.computeIfAbsent(then, _ -> Delivery.asShown(then, latest)), changes));
+            }
+        }
+        return new ChangePage(false, earlier(through, until), epoch(), runs);
+    }
+
+    private static List<Reply.Change> changesIn(
+            byte[] stored, LoggedCommit commit, byte[] prefix, Table latest, Schema schema) {
+        List<Reply.Change> changes = new ArrayList<>();
+        DeleteCause cause = commit.isExpiry() ? DeleteCause.EXPIRY : DeleteCause.DELETE;
+        TableWrites.forEach(
+                stored,
+                prefix,
+                (key, oldValue, newValue) -> changes.add(new Reply.Change(
+                        commit.version().position(),
+                        key,
+                        oldValue,
+                        newValue,
+                        newValue == null ? cause : null,
+                        commit.position().timeMillis(),
+                        0)));
+        return Delivery.redacted(changes, latest, schema);
+    }
+}

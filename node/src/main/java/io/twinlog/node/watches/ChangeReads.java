@@ -1,0 +1,280 @@
+package io.twinlog.node.watches;
+
+import io.twinlog.ports.Clock;
+import io.twinlog.ports.Coverage;
+import io.twinlog.ports.Store;
+import io.twinlog.protocol.ChangePage;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.ChangePageCodec;
+import io.twinlog.transactions.admission.ClientConnection;
+import io.twinlog.transactions.state.ChangeLog;
+import io.twinlog.transactions.state.DiskState;
+import io.twinlog.transactions.state.Invalidation;
+import io.twinlog.transactions.state.LogWatermark;
+import io.twinlog.transactions.state.MemoryState;
+import io.twinlog.transactions.state.RedoPage;
+import io.twinlog.transactions.state.TableRef;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers {@link Command.ReadChanges} from this node's {@link ChangeLog}. It makes one read of the store at a time, and that
+ * serves every waiting call for the same tables whose place it passes, as those of all watches do after a reset.
+ */
+public final class ChangeReads {
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    /** A store that has failed never calls back. */
+    private static final long LONGEST_READ_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final int WATCH_PAGE_BYTES = 128 << 10;
+    private static final int BACKUP_PAGE_BYTES = 1 << 20;
+    private static final int MOST_WAITING = 1024;
+    /** One pass goes through this much for the calls that share a read. */
+    private static final long SHARED_BYTES = 2 << 20;
+
+    private static final class Call {
+        final ClientConnection connection;
+        final long sequence;
+        final Command.ReadChanges command;
+        final Runnable onAnswered;
+        final long giveUpNanos;
+        /** No commit that it asks for is later in the disk log. Negative until that is known. */
+        long diskIndex = -1;
+
+        Call(
+                ClientConnection connection,
+                long sequence,
+                Command.ReadChanges command,
+                Runnable onAnswered,
+                long nowNanos) {
+            this.connection = connection;
+            this.sequence = sequence;
+            this.command = command;
+            this.onAnswered = onAnswered;
+            this.giveUpNanos = nowNanos + PATIENCE_NANOS;
+        }
+    }
+
+    private record Read(List<Call> calls, long startNanos) {}
+
+    private final Clock clock;
+    private final Store store;
+    private final DiskState disk;
+    private final Supplier<MemoryState> memory;
+    private final BooleanSupplier isWhole;
+    private final SequencedSet<Call> waiting = new LinkedHashSet<>();
+    private @Nullable Read reading;
+    private long nextTryNanos;
+
+    /** @param isWhole whether the memory state is fit to be read */
+    public ChangeReads(
+            Clock clock, Store store, DiskState disk, Supplier<MemoryState> memory, BooleanSupplier isWhole) {
+        this.clock = clock;
+        this.store = store;
+        this.disk = disk;
+        this.memory = memory;
+        this.isWhole = isWhole;
+    }
+
+    public void add(ClientConnection connection, long sequence, Command.ReadChanges command, Runnable onAnswered) {
+        Call call = new Call(connection, sequence, command, onAnswered, clock.nowNanos());
+        waiting.add(call);
+        nextTryNanos = 0;
+        orRefuse(call, () -> {
+            Failure.checkLimit(command.tables().size(), Limits.TABLES_PER_WATCH, "tables in a watch");
+            checkFit();
+            if (waiting.size() > MOST_WAITING) {
+                throw ErrorCode.OVERLOADED.failure("too many calls wait for this node's change log");
+            }
+        });
+    }
+
+    private void checkFit() {
+        if (!isWhole.getAsBoolean() || !disk.changeLog().hasBegun()) {
+            throw ErrorCode.UNAVAILABLE.failure("this node has no change log, or is not caught up");
+        }
+    }
+
+    /** Returns the nanoseconds until it has more to do. */
+    public long poll(long nowNanos) {
+        while (!waiting.isEmpty() && nowNanos >= waiting.getFirst().giveUpNanos) {
+            refuse(
+                    waiting.getFirst(),
+                    ErrorCode.UNAVAILABLE.failure("this node could not read its change log in time"));
+        }
+        if (waiting.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNanos >= nextTryNanos) {
+            nextTryNanos = nowNanos + RETRY_NANOS;
+            if (reading == null || nowNanos - reading.startNanos > LONGEST_READ_NANOS) {
+                waiting.stream().filter(this::isReady).findFirst().ifPresent(call -> {
+                    nextTryNanos = nowNanos;
+                    orRefuse(call, () -> read(call, nowNanos));
+                });
+            }
+        }
+        return Math.max(0, nextTryNanos - nowNanos);
+    }
+
+    private boolean isReady(Call call) {
+        Version until = call.command.until();
+        LogWatermark committed = memory.get().committed();
+        if (call.diskIndex < 0 && isWhole.getAsBoolean() && hasApplied(until)) {
+            call.diskIndex = committed.publishedDiskIndex();
+        }
+        return call.diskIndex >= 0
+                && disk.epoch() >= until.epoch()
+                && (disk.writtenThrough() >= call.diskIndex
+                        || disk.changesWrittenThrough().compareTo(until) >= 0);
+    }
+
+    private boolean hasApplied(Version version) {
+        return new Version(memory.get().epoch(), memory.get().committed().position()).compareTo(version) >= 0;
+    }
+
+    private void read(Call first, long nowNanos) {
+        if (answerIfGap(first)) {
+            return;
+        }
+        Command.ReadChanges command = first.command;
+        Schema wanted = Schema.ofOnly(tablesOf(command));
+        Read read = new Read(
+                waiting.stream()
+                        .filter(call -> call.command.tables().equals(command.tables()) && isReady(call))
+                        .toList(),
+                nowNanos);
+        reading = read;
+        ChangeLog log = disk.changeLog();
+        ChangeLogSlice.read(
+                store,
+                log,
+                command.after(),
+                read.calls.stream()
+                        .map(call -> call.command.until())
+                        .max(Comparator.naturalOrder())
+                        .orElseThrow(),
+                tableId -> command.isForBackup() || wanted.withId(tableId) != null,
+                command.isForBackup() ? BACKUP_PAGE_BYTES : WATCH_PAGE_BYTES,
+                slice -> {
+                    reading = read.equals(reading) ? null : reading;
+                    nextTryNanos = 0;
+                    if (log.equals(disk.changeLog())) {
+                        share(slice, command.after(), read.calls);
+                    }
+                });
+    }
+
+    private void share(ChangeLogSlice slice, Version start, List<Call> calls) {
+        calls.stream()
+                .filter(call -> call.command.after().equals(start)
+                        || (!call.command.isForBackup()
+                                && call.command.after().compareTo(start) > 0
+                                && call.command.after().compareTo(slice.through()) < 0))
+                .limit(1 + SHARED_BYTES / Math.max(1, slice.bytes()))
+                .filter(waiting::contains)
+                .forEach(call -> orRefuse(call, () -> answer(call, slice)));
+    }
+
+    private void answer(Call call, ChangeLogSlice slice) {
+        Command.ReadChanges command = call.command;
+        if (answerIfGap(call)) {
+            return;
+        } else if (!call.connection.hasRoomForAnswer()) {
+            throw ErrorCode.OVERLOADED.failure("earlier answers are still unread");
+        } else if (command.isForBackup()) {
+            succeed(call, slice.forBackup(disk.changeLog()).encode());
+            return;
+        }
+        byte[] prefix = Keys.encodePrefix(tablesOf(command).getFirst(), command.prefix());
+        ChangePage page = slice.forWatch(command.after(), command.until(), prefix, schema(), disk);
+        if (!page.runs().isEmpty()) {
+            Coverage.WATCH_READ_CHANGE_LOG.mark();
+        }
+        succeed(call, ChangePageCodec.encode(page));
+    }
+
+    private boolean answerIfGap(Call call) {
+        checkFit();
+        Command.ReadChanges command = call.command;
+        ChangeLog log = disk.changeLog();
+        List<Table> tables = tablesOf(command);
+        if (log.reaches(command.after()) && (command.isForBackup() || !mayHaveSeenWrongRows(command.after()))) {
+            tables.forEach(table -> memory.get().tables().quarantine().check(TableRef.of(table)));
+            return false;
+        }
+        succeed(
+                call,
+                command.isForBackup()
+                        ? new RedoPage(true, command.until(), log.head(), List.of()).encode()
+                        : ChangePageCodec.encode(ChangePage.gapThrough(command.until())));
+        return true;
+    }
+
+    private boolean mayHaveSeenWrongRows(Version after) {
+        return after.compareTo(disk.changeLog().trustedAfter()) < 0
+                || (after.epoch() == memory.get().epoch()
+                        && after.position() <= Invalidation.DISK.notedIn(memory.get()));
+    }
+
+    /** Either log may be ahead of the other on this node. */
+    private Schema schema() {
+        Schema published = memory.get().committed().schema();
+        return published.revision() > disk.schema().revision() ? published : disk.schema();
+    }
+
+    private List<Table> tablesOf(Command.ReadChanges command) {
+        List<Table> tables = new ArrayList<>();
+        for (String name : command.tables()) {
+            Table table = schema().table(name);
+            Version nameFreedAt = schema().identities().of(table.id()).nameFreedAt();
+            if (command.after().epoch() > 0 && nameFreedAt.compareTo(command.after()) > 0) {
+                throw ErrorCode.NO_SUCH_TABLE.failure("the table " + name + " was dropped");
+            } else if (!TableRef.of(table).onDisk()) {
+                throw ErrorCode.BAD_REQUEST.failure(name + " is a memory table, which needs a watch of its own");
+            } else if (!tables.isEmpty() && !command.prefix().isEmpty()) {
+                throw ErrorCode.BAD_REQUEST.failure("a watch of several tables takes no prefix");
+            }
+            tables.add(table);
+        }
+        return tables;
+    }
+
+    private void orRefuse(Call call, Runnable step) {
+        try {
+            step.run();
+        } catch (Failure failure) {
+            refuse(call, failure);
+        }
+    }
+
+    private void refuse(Call call, Failure failure) {
+        end(call, new Reply.Failed(call.sequence, memory.get().epoch(), failure.code(), failure.getMessage()));
+    }
+
+    private void succeed(Call call, byte[] result) {
+        end(call, new Reply.Done(call.sequence, memory.get().epoch(), 0, result));
+    }
+
+    private void end(Call call, Reply reply) {
+        waiting.remove(call);
+        call.onAnswered.run();
+        call.connection.send(reply);
+    }
+}

@@ -1,0 +1,19 @@
+package io.twinlog.protocol;
+
+import java.util.List;
+
+/**
+ * The result of a {@link Command.ReadChanges} that names tables: whole transactions of one epoch, in commit order.
+ *
+ * @param isGap the changes that come next are no longer known
+ * @param through no change up to this version is still to come
+ * @param epoch that of the changes
+ */
+public record ChangePage(boolean isGap, Version through, long epoch, List<Run> runs) {
+    /** Changes of one table, with the columns that it had then. */
+    public record Run(Table table, List<Reply.Change> changes) {}
+
+    public static ChangePage gapThrough(Version version) {
+        return new ChangePage(true, version, 0, List.of());
+    }
+}

@@ -1,0 +1,16 @@
+package io.twinlog.server.storage;
+
+import io.twinlog.transactions.state.RedoRecord;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** A full backup, and any commits to repeat on top of it. */
+public interface RestoreSource {
+    interface Visitor {
+        void visit(RedoRecord record) throws IOException;
+    }
+
+    Path fullBackup();
+
+    default void forEachCommit(Visitor visitor) throws IOException {}
+}

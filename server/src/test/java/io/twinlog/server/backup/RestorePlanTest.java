@@ -1,0 +1,272 @@
+package io.twinlog.server.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.twinlog.ports.StoreKeys;
+import io.twinlog.ports.WriteBatch;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Column;
+import io.twinlog.protocol.ColumnType;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.SchemaEdit;
+import io.twinlog.protocol.Storage;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Version;
+import io.twinlog.server.storage.BackupPosition;
+import io.twinlog.transactions.state.BackupProgress;
+import io.twinlog.transactions.state.CallId;
+import io.twinlog.transactions.state.ChangePosition;
+import io.twinlog.transactions.state.DiskCommand;
+import io.twinlog.transactions.state.DiskState;
+import io.twinlog.transactions.state.LoggedCommit;
+import io.twinlog.transactions.state.RedoPage;
+import io.twinlog.transactions.state.RedoRecord;
+import io.twinlog.transactions.state.SchemaChange;
+import io.twinlog.transactions.state.TableRef;
+import io.twinlog.transactions.state.TableWrites;
+import io.twinlog.transactions.state.Writes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A folder of changes gives exactly the commits up to a point, or a refusal. */
+class RestorePlanTest {
+    private static final long CLUSTER = 77;
+    private static final int COMMITS = 30;
+    private static final int FILE_BYTES = 1000;
+
+    @TempDir
+    Path folder;
+
+    private final DiskState disk = new DiskState();
+    private final List<RedoRecord> records = new ArrayList<>();
+    /** After so many commits. */
+    private final List<ChangePosition> positions = new ArrayList<>();
+
+    private Random random = new Random(0);
+
+    private List<byte[]> apply(DiskCommand command) {
+        WriteBatch effects = new WriteBatch();
+        disk.apply(disk.applied() + 1, command.encode(), effects);
+        return effects.changes().stream()
+                .filter(change -> change instanceof WriteBatch.Put put && put.key()[0] == StoreKeys.CHANGES)
+                .map(change -> ((WriteBatch.Put) change).value())
+                .toList();
+    }
+
+    private byte[] someBytes() {
+        byte[] bytes = new byte[random.nextInt(30)];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+
+    private SchemaChange newTable() {
+        Schema schema = disk.schema();
+        TableDefinition definition = new TableDefinition(
+                "t" + schema.nextId(), Storage.DISK, List.of(new Column("k", ColumnType.STRING)), List.of("k"), true);
+        List<Table> made = List.of(new Table(schema.nextId(), definition, List.of()));
+        return new SchemaChange.Edit(
+                new SchemaEdit(schema.revision(), schema.revision() + 1, schema.nextId() + 1, List.of(), made), "");
+    }
+
+    /** Commit number N, from one, has the position 10 N unless it is the last, and a time of N seconds. */
+    private void commit(int number) {
+        ByteSink writes = new ByteSink();
+        for (int left = random.nextInt(4); left > 0; left--) {
+            TableRef table = new TableRef(random.nextInt(8, 11), true);
+            Writes.append(writes, table, someBytes(), random.nextBoolean() ? someBytes() : null, someBytes());
+        }
+        SchemaChange change = random.nextInt(4) == 0 ? newTable() : null;
+        apply(new DiskCommand.Commit(1, new CallId(0, 0), new byte[0], change, writes.toByteArray(), number * 1000L));
+        long position = number == COMMITS ? Version.END_OF_EPOCH + 1 : 10L * number;
+        List<byte[]> stored = apply(new DiskCommand.Settle(1, List.of(position), List.of(), List.of()));
+        records.add(new RedoRecord(
+                LoggedCommit.read(new ByteSource(stored.getLast())),
+                stored.stream()
+                        .limit(stored.size() - 1)
+                        .map(TableWrites::newRowsOf)
+                        .toList()));
+        positions.add(disk.changeLog().head());
+    }
+
+    private void backUp(long seed) throws IOException {
+        random = new Random(seed);
+        disk.reset(1, 1, new WriteBatch());
+        apply(new DiskCommand.Register(1));
+        apply(new DiskCommand.TendChangeLog(1, 500, new Version(1, 0), false, 0, BackupProgress.NONE));
+        positions.add(disk.changeLog().head());
+        for (int number = 1; number <= COMMITS; number++) {
+            commit(number);
+            try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER, FILE_BYTES)) {
+                if (writer.end() == null) {
+                    writer.restartAt(positions.getFirst());
+                }
+                ChangePosition head = positions.getLast();
+                RedoPage page = new RedoPage(false, head.version(), head, List.of(records.getLast()));
+                writer.append(RedoPage.decode(page.encode()), head.timeMillis());
+            }
+            // A crash in the middle of the next append.
+            Files.write(files().getLast(), someBytes(), StandardOpenOption.APPEND);
+        }
+    }
+
+    private List<Path> files() throws IOException {
+        return ChangeFile.allIn(folder).stream().map(ChangeFile::path).toList();
+    }
+
+    private RestorePlan.Full fullAfter(int settled, int unsettled) {
+        return new RestorePlan.Full(
+                Path.of("full-" + settled), new BackupPosition(CLUSTER, positions.get(settled), unsettled));
+    }
+
+    private static String text(RedoRecord record) {
+        return HexFormat.of().formatHex(record.write(new ByteSink()).toByteArray());
+    }
+
+    private List<String> commits(int after, int through) {
+        return records.subList(after, through).stream()
+                .map(RestorePlanTest::text)
+                .toList();
+    }
+
+    private List<String> restore(RestorePoint point, RestorePlan.Full... fulls) throws IOException {
+        List<String> repeated = new ArrayList<>();
+        RestorePlan.of(folder, List.of(fulls), point).forEachCommit(record -> repeated.add(text(record)));
+        return repeated;
+    }
+
+    private void assertRefused(String reason, RestorePoint point, RestorePlan.Full... fulls) {
+        assertThatIOException().isThrownBy(() -> restore(point, fulls)).withMessageContaining(reason);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void eachPointComesFromTheNewestFullBackupThatIsNotPastIt(long seed) throws IOException {
+        backUp(seed);
+        for (int last = 0; last < COMMITS - 1; last++) {
+            int settled = random.nextInt(1, COMMITS - 3);
+            int unsettled = random.nextInt(3);
+            List<String> expected = commits(settled + unsettled <= last ? settled + unsettled : 0, last);
+            for (String point : List.of(
+                    "1." + 10 * last,
+                    "1." + (10 * last + 9),
+                    Instant.ofEpochMilli(last * 1000L + 999).toString())) {
+                assertThat(restore(RestorePoint.parse(point), fullAfter(0, 0), fullAfter(settled, unsettled)))
+                        .isEqualTo(expected);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void noDamageChangesWhatIsRestored(long seed) throws IOException {
+        backUp(seed);
+        List<Path> files = files();
+        int refusals = 0;
+        for (int trial = 0; trial < 1000; trial++) {
+            Path file = files.get(random.nextInt(files.size()));
+            byte[] sound = Files.readAllBytes(file);
+            Files.write(file, damaged(sound));
+            try {
+                assertThat(restore(RestorePoint.LATEST, fullAfter(0, 0))).isEqualTo(commits(0, COMMITS));
+            } catch (IOException refusal) {
+                assertThat(refusal).hasMessageContaining(file.toString());
+                refusals++;
+            }
+            Files.write(file, sound);
+        }
+        assertThat(refusals).isGreaterThan(900);
+    }
+
+    private byte[] damaged(byte[] sound) {
+        int at = random.nextInt(sound.length);
+        byte[] bytes = sound.clone();
+        switch (random.nextInt(3)) {
+            case 0 -> bytes = Arrays.copyOf(sound, at);
+            case 1 -> bytes[at] = (byte) (bytes[at] ^ (1 << random.nextInt(8)));
+            default -> Arrays.fill(bytes, at, Math.min(at + 20, bytes.length), (byte) random.nextInt(256));
+        }
+        return bytes;
+    }
+
+    @Test
+    void aMissingFileIsNoticedUnlessTheFullBackupIsLater() throws IOException {
+        backUp(1);
+        for (Path file : files()) {
+            Path aside = Files.move(file, folder.resolve("aside"));
+            assertRefused("missing", RestorePoint.LATEST, fullAfter(0, 0));
+            Files.move(aside, file);
+        }
+        Files.delete(files().getFirst());
+        assertThat(restore(RestorePoint.LATEST, fullAfter(20, 0))).isEqualTo(commits(20, COMMITS));
+    }
+
+    @Test
+    void aCutBackupGivesWhatItsRefusalSaysIsWhole() throws IOException {
+        backUp(1);
+        Path second = files().get(1);
+        Files.write(second, Arrays.copyOf(Files.readAllBytes(second), ChangeFile.HEADER_BYTES + 9));
+        Version whole = ChangeFile.allIn(folder).getFirst().end().version();
+        assertRefused("is cut short. It is whole up to version " + whole, RestorePoint.LATEST, fullAfter(0, 0));
+        assertThat(restore(RestorePoint.of(whole), fullAfter(0, 0))).isEqualTo(commits(0, (int) whole.position() / 10));
+    }
+
+    @Test
+    void aPointThatTheFolderCannotGiveExactlyIsRefused() throws IOException {
+        backUp(1);
+        assertRefused("before the oldest full backup", RestorePoint.parse("1.50"), fullAfter(5, 1));
+        assertRefused("the backup ends at", RestorePoint.parse("2.1"), fullAfter(0, 0));
+        assertRefused("the backup ends at", RestorePoint.parse("1970-01-01T01:01+01:00"), fullAfter(0, 0));
+        assertRefused("Restore until 1.290 to leave them out", RestorePoint.parse("1.300"), fullAfter(0, 0));
+        assertRefused("no full backup", RestorePoint.LATEST);
+        try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) {
+            writer.restartAt(new ChangePosition(new Version(5, 5), 99_000, 1));
+        }
+        assertRefused("has a gap", RestorePoint.parse("3.1"), fullAfter(0, 0));
+        assertRefused("has a gap", RestorePoint.LATEST, fullAfter(0, 0));
+    }
+
+    @Test
+    void anotherClusterOrHistoryIsRefused() throws IOException {
+        backUp(1);
+        ChangePosition own = positions.get(5);
+        ChangePosition forked = new ChangePosition(own.version(), own.timeMillis(), own.chain() + 1);
+        assertRefused(
+                "different histories",
+                RestorePoint.LATEST,
+                new RestorePlan.Full(folder, new BackupPosition(CLUSTER, forked, 0)));
+        assertRefused(
+                "different clusters", RestorePoint.LATEST, new RestorePlan.Full(folder, new BackupPosition(1, own, 0)));
+        assertThatIOException()
+                .isThrownBy(() -> new ChangeWriter(folder, 1))
+                .withMessageContaining("Use another folder");
+
+        RedoPage next = new RedoPage(false, positions.get(6).version(), positions.getLast(), records.subList(5, 6));
+        RedoPage idle = new RedoPage(false, new Version(9, 0), own, List.of());
+        assertThat(List.of(next, idle)).allMatch(page -> page.continues(own) && !page.continues(forked));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"", "yesterday", "3", "-3.1", "2027-01-08", "2027-01-08T14:30:00", "+999999999-01-01T00:00Z"})
+    void aPointIsAVersionOrATimeWithItsZone(String text) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> RestorePoint.parse(text))
+                .withMessageContaining("with its zone");
+    }
+}

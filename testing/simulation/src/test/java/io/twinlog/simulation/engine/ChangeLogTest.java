@@ -1,0 +1,333 @@
+package io.twinlog.simulation.engine;
+
+import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Row;
+import io.twinlog.client.Twinlog;
+import io.twinlog.client.WatchEvent;
+import io.twinlog.node.leader.ChangeRetention;
+import io.twinlog.node.leader.EngineSettings;
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.Lane;
+import io.twinlog.ports.StoreKeys;
+import io.twinlog.protocol.ColumnType;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.TableChange;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
+import io.twinlog.simulation.OldCopies;
+import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.transactions.state.BackupProgress;
+import io.twinlog.transactions.state.RedoPage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Watches of disk tables that resume from the change log, and what that log keeps. */
+class ChangeLogTest extends EngineScenario {
+    private static final String OTHER = "other";
+    private static final int KEPT_SECONDS = 160;
+    private static final int KEPT_BYTES = 1 << 20;
+
+    private final class Heard implements Consumer<WatchEvent> {
+        final List<WatchEvent.Change> changes = new ArrayList<>();
+        private final List<String> words = new ArrayList<>();
+
+        @Override
+        public void accept(WatchEvent event) {
+            if (event instanceof WatchEvent.Changes batch) {
+                changes.addAll(batch.changes());
+                batch.changes().forEach(change -> words.add(change.row().getString("id")));
+            } else {
+                words.add(event.getClass().getSimpleName());
+            }
+        }
+
+        /** The id of each changed row, and the kind of each other event. */
+        List<String> words() {
+            cluster.runFor(3 * SECOND);
+            return words;
+        }
+    }
+
+    @Override
+    EngineSettings settings() {
+        return EngineSettings.DEFAULT.with(new ChangeRetention(Duration.ofSeconds(KEPT_SECONDS), KEPT_BYTES));
+    }
+
+    private Heard watch(Twinlog client, @Nullable Version after, String... tables) {
+        Heard heard = new Heard();
+        await(
+                tables.length == 1
+                        ? client.watchAsync(tables[0], List.of(), after, heard)
+                        : client.watchAsync(List.of(tables), after, heard));
+        return heard;
+    }
+
+    private Version write(String id, String... tables) {
+        return await(increment(db, id, tables)).version();
+    }
+
+    private void restartInTurn() {
+        for (SimulatedNode node : cluster.nodes()) {
+            node.kill();
+            node.start();
+            cluster.awaitReady(cluster.nodes());
+        }
+    }
+
+    private long storedBytes() {
+        cluster.runFor(SECOND);
+        return follower().tableDisk().rows().tailMap(new byte[] {StoreKeys.CHANGES}).values().stream()
+                .mapToLong(value -> value.length)
+                .sum();
+    }
+
+    private Version writeKilobytes(String table, int count) {
+        return run(steps -> steps.put(table, id("large").and("data", new byte[count << 10])))
+                .version();
+    }
+
+    @Test
+    void aWatchResumesWithNoGapAfterRestartsAndResets() {
+        Version start = write("before", DISK);
+        write("a", DISK, MEMORY);
+        restartInTurn();
+        assertThat(watch(db, start, DISK).words()).containsExactly("a");
+        reset();
+        write("b", DISK);
+        cluster.nodes().forEach(SimulatedNode::cutPower);
+        cluster.nodes().forEach(SimulatedNode::start);
+        cluster.awaitReady(cluster.nodes());
+        write("c", DISK);
+        Heard heard = watch(cluster.connect(), start, DISK);
+        write("d", DISK);
+        assertThat(heard.words()).containsExactly("a", "Reset", "b", "Reset", "c", "d");
+    }
+
+    @Test
+    void aWatchOnAReplicaResumesToo() {
+        Version start = write("before", DISK);
+        write("a", DISK);
+        SimulatedNode replica = cluster.addReplica();
+        replica.start();
+        cluster.awaitReady(List.of(replica));
+        assertThat(watch(on(replica), start, DISK).words()).containsExactly("a");
+    }
+
+    @Test
+    void theLogComesWithACopyOfTheDiskTables() {
+        Version start = write("before", DISK);
+        write("a", DISK);
+        for (SimulatedNode node : cluster.nodes()) {
+            node.kill();
+            OldCopies.startRestored(node);
+            cluster.awaitReady(cluster.nodes());
+        }
+        reset();
+        assertThat(watch(db, start, DISK).words()).containsExactly("a", "Reset");
+    }
+
+    @Test
+    void aCommitThatALaterLockManagerPublishedHasTheVersionOfItsAnswer() {
+        Version start = write("before", DISK);
+        SimulatedNode old = manager();
+        cluster.runFor(SECOND);
+        old.life().peers().setBlocked(Lane.MEMORY_LOG, true);
+        var late = increment(db, "late", DISK);
+        cluster.await("it commits on disk", () -> !old.node().disk().outbox().isEmpty());
+        old.kill();
+        Version version = await(late).version();
+        old.start();
+        cluster.awaitReady(cluster.nodes());
+        restartInTurn();
+        Heard heard = watch(db, start, DISK);
+        assertThat(heard.words()).containsExactly("late");
+        assertThat(heard.changes.getFirst().version()).isEqualTo(version);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCommitThatAResetOvertakesComesOnce(boolean heardBefore) {
+        create(counters(diskTable(OTHER)));
+        Heard one = watch(db, null, DISK);
+        Heard several = watch(db, null, DISK, OTHER);
+        SimulatedNode manager = manager();
+        cluster.runFor(SECOND);
+        manager.life().peers().setBlocked(Lane.MEMORY_LOG, !heardBefore);
+        var _ = increment(db, "a", DISK);
+        cluster.await(
+                "it commits on disk", () -> !manager.node().disk().outbox().isEmpty());
+        hangFlushes(FOR_EVER);
+        cluster.runFor(30 * MILLISECOND);
+        assertThat(one.changes).hasSize(heardBefore ? 1 : 0);
+        cluster.nodes().forEach(SimulatedNode::cutPower);
+        hangFlushes(0);
+        cluster.nodes().forEach(SimulatedNode::start);
+        cluster.awaitReady(cluster.nodes());
+
+        assertThat(one.words()).containsExactly("a", "Reset");
+        assertThat(several.words()).containsExactly("a", "Reset");
+        assertThat(several.changes.getFirst().version().position()).isGreaterThan(Version.END_OF_EPOCH);
+    }
+
+    @Test
+    void aChangeHasTheSameTimeLiveAndFromTheLog() {
+        Version start = write("before", DISK);
+        Heard live = watch(db, start, DISK);
+        write("a", DISK);
+        cluster.runFor(2 * SECOND);
+        write("b", DISK);
+        restartInTurn();
+        Heard replayed = watch(db, start, DISK);
+        assertThat(replayed.words()).isEqualTo(live.words());
+        assertThat(replayed.changes.getLast().time())
+                .isEqualTo(live.changes.getLast().time());
+        assertThat(Duration.between(
+                        live.changes.getFirst().time(), live.changes.getLast().time()))
+                .isBetween(Duration.ofSeconds(2), Duration.ofMillis(2200));
+    }
+
+    @Test
+    void replayedChangesHaveTheColumnsOfTheirTimeLessThoseDroppedAndTheirCauses() {
+        Version start = write("before", DISK);
+        run(steps -> steps.put(DISK, row("a", 7).and("data", new byte[] {42})).ttl(Duration.ofSeconds(1)));
+        await(db.tables().changeAsync(DISK, TableChange.NONE.drop("data").rename("count", "total")));
+        cluster.runFor(5 * SECOND);
+        reset();
+        Heard heard = watch(db, start, DISK);
+        assertThat(heard.words()).containsExactly("a", "a", "Reset");
+        Row first = heard.changes.getFirst().row();
+        assertThat(first.getLong("count")).isEqualTo(7);
+        assertThat(first.stored().columns()).doesNotContain(Value.of(new byte[] {42}));
+        assertThat(heard.changes.getLast().row().getLong("total")).isEqualTo(7);
+        assertThat(heard.changes.getLast().cause()).hasToString("EXPIRY");
+    }
+
+    @Test
+    void manyWatchesOfPrefixesEachGetTheirOwnChangesOverManyPages() {
+        Version start = write("before", DISK);
+        for (int round = 0; round < 5; round++) {
+            load(200, (steps, number) -> steps.put(DISK, id(numbered(number)).and("data", new byte[400])));
+        }
+        reset();
+        List<Heard> all = many(200, _ -> new Heard());
+        await(allOf(many(
+                200, number -> db.watchAsync(DISK, List.of(Value.of(numbered(number))), start, all.get(number)))));
+        cluster.runFor(5 * SECOND);
+        for (int number = 0; number < 200; number++) {
+            String id = numbered(number);
+            assertThat(all.get(number).words).containsExactly(id, id, id, id, id, "Reset");
+        }
+    }
+
+    @Test
+    void aWatchOfSeveralTablesHasWholeTransactionsAndEndsWithADrop() {
+        create(counters(diskTable(OTHER).column("more", ColumnType.STRING)));
+        Version start = write("before", DISK);
+        Version both = write("a", OTHER, MEMORY, DISK);
+        Heard heard = watch(db, start, DISK, OTHER);
+        failOver();
+        write("b", OTHER);
+        reset();
+        write("c", DISK);
+        assertThat(heard.words()).containsExactly("a", "a", "b", "Reset", "c");
+        assertThat(heard.changes.stream().filter(change -> change.version().equals(both)))
+                .extracting(change -> change.row().table().name())
+                .containsExactlyInAnyOrder(DISK, OTHER);
+
+        await(db.tables().dropAsync(OTHER));
+        create(counters(diskTable(OTHER)));
+        write("of another table", OTHER);
+        assertThat(heard.words()).endsWith("c", "Gap", "Ended");
+        assertThat(watch(db, start, DISK, OTHER).words()).containsExactly("Gap", "Ended");
+        assertThat(watch(db, start, OTHER).words()).containsExactly("Gap", "Ended");
+    }
+
+    @Test
+    void aWatchOfSeveralTablesEndsWithItsClient() {
+        Twinlog client = cluster.connect();
+        Heard heard = watch(client, null, DISK, DISK);
+        client.close();
+        assertThat(heard.words()).containsExactly("Ended");
+    }
+
+    @Test
+    void aWatchOfSeveralTablesIsRefusedWithTheReason() {
+        assertFails(db.watchAsync(List.of(DISK, MEMORY), null, _ -> {}), ErrorCode.BAD_REQUEST, "memory table");
+        assertFails(db.watchAsync(List.of(DISK, OTHER), null, _ -> {}), ErrorCode.NO_SUCH_TABLE, OTHER);
+        assertFails(db.watchAsync(List.of(DISK), new Version(9, 9), _ -> {}), ErrorCode.BAD_REQUEST, "future");
+        restartWith(3, FeatureLevel.RELEASE_0_5);
+        assertFails(db.watchAsync(List.of(DISK), null, _ -> {}), ErrorCode.INCOMPATIBLE, "level 5");
+    }
+
+    @Test
+    void aWatchGetsAGapIfTheDisksHaveGoneBack() {
+        write("kept", DISK);
+        cluster.runFor(SECOND);
+        List<Runnable> putBack = cluster.nodes().stream().map(OldCopies::take).toList();
+        Heard heard = watch(db, null, DISK);
+        write("lost", DISK);
+        cluster.runFor(SECOND);
+        cluster.nodes().forEach(SimulatedNode::kill);
+        putBack.forEach(Runnable::run);
+        cluster.nodes().forEach(OldCopies::startRestored);
+        cluster.awaitReady(cluster.nodes());
+        write("new", DISK);
+        assertThat(heard.words()).containsExactly("lost", "Reset", "Gap", "new");
+    }
+
+    @Test
+    void changesStayForTheRetentionAndLittleLonger() {
+        Version start = write("before", DISK);
+        Version last = write("a", DISK);
+        restartInTurn();
+        cluster.runFor((KEPT_SECONDS - 15) * SECOND);
+        assertThat(watch(db, start, DISK).words()).containsExactly("a");
+        cluster.runFor(40 * SECOND);
+        assertThat(storedBytes()).isZero();
+        assertThat(watch(db, start, DISK).words()).containsExactly("Gap");
+        assertThat(watch(db, last, DISK).words()).isEmpty();
+    }
+
+    @Test
+    void theLogKeepsToItsSize() {
+        for (int commit = 0; commit < 200; commit++) {
+            writeKilobytes(DISK, 10);
+        }
+        assertThat(storedBytes()).isBetween(KEPT_BYTES * 99L / 100, KEPT_BYTES * 6L / 5);
+    }
+
+    @Test
+    void theChangesOfADroppedTableGoAsSoonAsAContinuousBackupHasThem() {
+        create(counters(diskTable(OTHER)));
+        writeKilobytes(OTHER, 10);
+        Version start = await(db.tables().dropAsync(OTHER));
+        assertThat(storedBytes()).isLessThan(1 << 10);
+
+        report(start);
+        writeKilobytes(DISK, 10);
+        Version dropped = await(db.tables().dropAsync(DISK));
+        restartInTurn();
+        assertThat(RedoPage.decode(await(db.readChangeLogAsync(start, dropped))).records())
+                .hasSize(2);
+        report(dropped);
+        assertThat(storedBytes()).isLessThan(1 << 10);
+        assertThat(RedoPage.decode(await(db.readChangeLogAsync(start, dropped))).isGap())
+                .isTrue();
+    }
+
+    private void report(Version followed) {
+        assertThat(manager().node().engine().reportBackup(new BackupProgress(followed, 0, 0)))
+                .isTrue();
+        cluster.runFor(SECOND);
+    }
+}

@@ -1,0 +1,229 @@
+package io.twinlog.transactions.state;
+
+import io.twinlog.ports.StoreKeys;
+import io.twinlog.ports.WriteBatch;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Version;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The recent disk commits under their final versions, for watches that resume and for continuous backups. It lies in the table
+ * store, and is written as commits are settled, so it is the same on every node and travels with a copy of the tables. It is
+ * cut in whole segments. See journal/change-log.md.
+ */
+public final class ChangeLog {
+    /** Stands in a key in place of a table's id, for a {@link LoggedCommit}. */
+    public static final int COMMITS = 0;
+
+    private static final byte[] HEAD_KEY = DiskKeys.state(DiskKeys.CHANGE_LOG).toByteArray();
+    private static final byte[] OUTLINE_KEY =
+            DiskKeys.state(DiskKeys.CHANGE_LOG).writeByte(0).toByteArray();
+
+    /**
+     * The commits after a version. The other values are those of the moment when it was opened, too.
+     *
+     * @param bytesBefore the size of all that the log had taken
+     * @param nextId no earlier segment has a table of this id or a higher one
+     */
+    public record Segment(int number, Version after, long diskIndex, long openedMillis, long bytesBefore, int nextId) {
+        public byte[] key(int tableId, Version version) {
+            return prefix(tableId).toByteArrayWith(version.toBytes());
+        }
+
+        private ByteSink prefix(int tableId) {
+            return new ByteSink(9).writeByte(StoreKeys.CHANGES).writeInt(number).writeInt(tableId);
+        }
+
+        private byte[] start(int tableId) {
+            return prefix(tableId).toByteArray();
+        }
+
+        private void write(ByteSink out) {
+            after.write(out.writeVarLong(number));
+            out.writeVarLong(diskIndex)
+                    .writeVarLong(openedMillis)
+                    .writeVarLong(bytesBefore)
+                    .writeVarLong(nextId);
+        }
+
+        private static Segment read(ByteSource in) {
+            return new Segment(
+                    in.readVarInt(),
+                    Version.read(in),
+                    in.readVarLong(),
+                    in.readVarLong(),
+                    in.readVarLong(),
+                    in.readVarInt());
+        }
+    }
+
+    /** A table or index that is gone, and whose changes a continuous backup has yet to take. */
+    private record Drop(int tableId, Version version) {}
+
+    /** The oldest first. The last is open, and there is none until the log has begun. */
+    private final List<Segment> segments = new ArrayList<>();
+
+    private final List<Drop> drops = new ArrayList<>();
+    private ChangePosition head = new ChangePosition(Version.ZERO, 0, 0);
+    private boolean headMoved;
+    private long totalBytes;
+    private Version trustedAfter = Version.ZERO;
+    private BackupProgress backups = BackupProgress.NONE;
+
+    public boolean hasBegun() {
+        return !segments.isEmpty();
+    }
+
+    public List<Segment> segments() {
+        return Collections.unmodifiableList(segments);
+    }
+
+    public ChangePosition head() {
+        return head;
+    }
+
+    /** Whether it has every settled commit after this version. */
+    public boolean reaches(Version version) {
+        return hasBegun() && version.compareTo(segments.getFirst().after) >= 0;
+    }
+
+    /** A watcher that is further back may have been served wrong rows. */
+    public Version trustedAfter() {
+        return trustedAfter;
+    }
+
+    /** The size of this segment and the later ones. */
+    public long bytesFrom(Segment segment) {
+        return totalBytes - segment.bytesBefore;
+    }
+
+    public BackupProgress backups() {
+        return backups;
+    }
+
+    /** It holds no commit up to this index of the disk log. */
+    long startIndex() {
+        return hasBegun() ? segments.getFirst().diskIndex : Long.MAX_VALUE;
+    }
+
+    /** @param key what follows its kind */
+    void load(ByteSource key, ByteSource value) {
+        if (key.hasRemaining()) {
+            trustedAfter = Version.read(value);
+            backups = BackupProgress.read(value);
+            segments.addAll(value.readList(Segment::read));
+            drops.addAll(value.readList(in -> new Drop(in.readVarInt(), Version.read(in))));
+        } else {
+            head = ChangePosition.read(value);
+            totalBytes = value.readVarLong();
+        }
+    }
+
+    /** {@link #writeHead} must follow in the same batch. */
+    void append(DiskCommand.Commit commit, Version version, long expiryMillis, WriteBatch effects) {
+        if (!hasBegun()) {
+            return;
+        }
+        Map<Integer, TableWrites> tables = new TreeMap<>();
+        boolean isExpiry = false;
+        for (Writes write = new Writes(new ByteSource(commit.writes())); write.next(); ) {
+            isExpiry |= write.tableId() == TableRef.NOTES.id();
+            if (write.onDisk()) {
+                tables.computeIfAbsent(write.tableId(), _ -> new TableWrites()).add(write);
+            }
+        }
+        List<LoggedCommit.Part> parts = new ArrayList<>(tables.size());
+        tables.forEach((tableId, writes) -> {
+            parts.add(writes.asPart(tableId));
+            put(tableId, version, writes.encode(), effects);
+        });
+        long timeMillis = commit.timeMillis() != 0 ? commit.timeMillis() : head.timeMillis();
+        LoggedCommit logged = new LoggedCommit(
+                        new ChangePosition(version, timeMillis, 0),
+                        expiryMillis,
+                        isExpiry,
+                        commit.schemaChange(),
+                        parts)
+                .linkedTo(head);
+        put(COMMITS, version, logged.write(new ByteSink()).toByteArray(), effects);
+        head = logged.position();
+        headMoved = true;
+    }
+
+    private void put(int tableId, Version version, byte[] value, WriteBatch effects) {
+        byte[] key = segments.getLast().key(tableId, version);
+        totalBytes += key.length + value.length;
+        effects.put(key, value);
+    }
+
+    void writeHead(WriteBatch effects) {
+        if (headMoved) {
+            headMoved = false;
+            effects.put(
+                    HEAD_KEY,
+                    head.write(new ByteSink()).writeVarLong(totalBytes).toByteArray());
+        }
+    }
+
+    /** The last commit has dropped this disk table or index. */
+    void onDropped(int tableId, WriteBatch effects) {
+        if (hasBegun()) {
+            drops.add(new Drop(tableId, head.version()));
+            purgeAndWriteOutline(effects);
+        }
+    }
+
+    /** @param settledThrough the disk index of the last commit that is settled */
+    void tend(DiskCommand.TendChangeLog order, long settledThrough, int nextId, WriteBatch effects) {
+        if (!hasBegun()) {
+            head = new ChangePosition(order.trustedAfter(), order.nowMillis(), order.nowMillis());
+            headMoved = true;
+            writeHead(effects);
+        }
+        if (!hasBegun() || order.opensSegment()) {
+            int number = hasBegun() ? segments.getLast().number + 1 : 0;
+            segments.add(new Segment(number, head.version(), settledThrough, order.nowMillis(), totalBytes, nextId));
+        }
+        Segment oldest = segments.getFirst();
+        if (segments.subList(0, segments.size() - 1).removeIf(segment -> segment.number < order.firstSegment())) {
+            effects.deleteRange(oldest.start(COMMITS), segments.getFirst().start(COMMITS));
+        }
+        trustedAfter = order.trustedAfter();
+        backups = order.backups();
+        purgeAndWriteOutline(effects);
+    }
+
+    private void purgeAndWriteOutline(WriteBatch effects) {
+        Version followed = backups.followed();
+        while (!drops.isEmpty()
+                && (!reaches(followed) || drops.getFirst().version.compareTo(followed) <= 0)) {
+            int tableId = drops.removeFirst().tableId;
+            for (Segment segment : segments.reversed()) {
+                effects.deleteRange(segment.start(tableId), segment.start(tableId + 1));
+                if (segment.nextId <= tableId) {
+                    break;
+                }
+            }
+        }
+        ByteSink out = new ByteSink();
+        trustedAfter.write(out);
+        backups.write(out)
+                .writeList(segments, Segment::write)
+                .writeList(drops, (drop, to) -> drop.version.write(to.writeVarLong(drop.tableId)));
+        effects.put(OUTLINE_KEY, out.toByteArray());
+    }
+
+    /** Deletes all that is stored. The object must not be used again. */
+    void erase(WriteBatch effects) {
+        if (hasBegun()) {
+            effects.delete(HEAD_KEY)
+                    .delete(OUTLINE_KEY)
+                    .deleteRange(new byte[] {StoreKeys.CHANGES}, new byte[] {StoreKeys.CHANGES + 1});
+        }
+    }
+}

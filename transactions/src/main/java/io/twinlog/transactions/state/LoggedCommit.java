@@ -1,0 +1,69 @@
+package io.twinlog.transactions.state;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Version;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A commit in the {@link ChangeLog}, without its rows. Those are kept apart for each table, as {@link TableWrites}.
+ *
+ * @param expiryMillis the {@link StoredTime} by then, or zero if there was none
+ * @param isExpiry whether its deletes are of rows whose time was up
+ */
+public record LoggedCommit(
+        ChangePosition position,
+        long expiryMillis,
+        boolean isExpiry,
+        @Nullable SchemaChange schemaChange,
+        List<Part> parts) {
+    private static final long ODD = 0x9E3779B97F4A7C15L;
+
+    /** What it wrote to one table or index. The checksum is of the new rows. */
+    public record Part(int tableId, int bytes, int checksum) {}
+
+    public Version version() {
+        return position.version();
+    }
+
+    /** The same commit, with the chain that it has after this position. */
+    LoggedCommit linkedTo(ChangePosition previous) {
+        ByteSink content = withChain(previous.chain()).write(new ByteSink());
+        return withChain(previous.chain() * ODD + checksum(content.array(), content.size()));
+    }
+
+    public boolean follows(ChangePosition previous) {
+        return linkedTo(previous).position.equals(position);
+    }
+
+    private LoggedCommit withChain(long chain) {
+        ChangePosition changed = new ChangePosition(version(), position.timeMillis(), chain);
+        return new LoggedCommit(changed, expiryMillis, isExpiry, schemaChange, parts);
+    }
+
+    public static int checksum(byte[] bytes, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return (int) crc.getValue();
+    }
+
+    ByteSink write(ByteSink out) {
+        SchemaChange.write(
+                schemaChange, position.write(out).writeVarLong(expiryMillis).writeBoolean(isExpiry));
+        return out.writeList(
+                parts,
+                (part, to) ->
+                        to.writeVarLong(part.tableId).writeVarLong(part.bytes).writeInt(part.checksum));
+    }
+
+    public static LoggedCommit read(ByteSource in) {
+        return new LoggedCommit(
+                ChangePosition.read(in),
+                in.readVarLong(),
+                in.readBoolean(),
+                SchemaChange.read(in),
+                in.readList(from -> new Part(from.readVarInt(), from.readVarInt(), from.readInt())));
+    }
+}

@@ -1,0 +1,38 @@
+package io.twinlog.transactions.state;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Version;
+import java.util.List;
+
+/**
+ * A stretch of the {@link ChangeLog}, as a backup gets it.
+ *
+ * @param isGap the log no longer has what was asked for
+ * @param through no commit up to this version is still to come
+ * @param head the end of the node's log
+ */
+public record RedoPage(boolean isGap, Version through, ChangePosition head, List<RedoRecord> records) {
+    /** Whether it comes directly after the position, in the same history. */
+    public boolean continues(ChangePosition start) {
+        ChangePosition position = start;
+        for (RedoRecord record : records) {
+            if (!record.commit().follows(position)) {
+                return false;
+            }
+            position = record.commit().position();
+        }
+        return !isGap && (head.version().compareTo(through) > 0 || head.equals(position));
+    }
+
+    public byte[] encode() {
+        ByteSink out = new ByteSink().writeBoolean(isGap);
+        through.write(out);
+        return head.write(out).writeList(records, RedoRecord::write).toByteArray();
+    }
+
+    public static RedoPage decode(byte[] encoded) {
+        ByteSource in = new ByteSource(encoded);
+        return new RedoPage(in.readBoolean(), Version.read(in), ChangePosition.read(in), in.readList(RedoRecord::read));
+    }
+}
