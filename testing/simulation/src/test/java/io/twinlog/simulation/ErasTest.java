@@ -373,7 +373,10 @@ class ErasTest {
         left.forEach(SimulatedNode::start);
         cluster.runFor(5 * SECOND);
         var _ = cluster.declareLost(left.getFirst(), List.of(all.getLast()));
-        cluster.await("the era has a leader", () -> left.stream().anyMatch(ErasTest::leadsDiskLog));
+        // The steps are shorter than its first entry takes to arrive.
+        for (int step = 0; step < 100_000 && left.stream().noneMatch(ErasTest::leadsDiskLog); step++) {
+            cluster.runFor(MILLISECOND / 50);
+        }
         SimulatedNode old =
                 left.stream().filter(ErasTest::leadsDiskLog).findAny().orElseThrow();
         List<SimulatedNode> others = cluster.nodesExcept(List.of(old));
