@@ -1,5 +1,12 @@
 package io.twinlog.server.security;
 
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLException;
+import io.netty.channel.ChannelHandlerContext;
+import java.util.List;
+import java.util.Set;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
@@ -32,10 +39,16 @@ public final class Tls {
     /** The name that a node offers by ALPN when it dials another as its peer. */
     public static final String PEER_PROTOCOL = "twinlog/peer";
 
+    /** What it offers instead if it dials with BoringSSL, which can then answer too. It begins with the other name. */
+    public static final String USUAL_PEER_PROTOCOL = PEER_PROTOCOL + "/usual-key";
+
     private final Path certificate;
     private final Path key;
     private final Path authority;
     private final Map<Channel, SSLSession> nodeConnections = new ConcurrentHashMap<>();
+    /** The peers with which a handshake of BoringSSL has failed, as it does if they have an unusual key. */
+    private final Set<String> needingTheJdk = ConcurrentHashMap.newKeySet();
+
     private volatile TlsContexts current;
     private volatile IntSupplier featureLevel = () -> FeatureLevel.HIGHEST;
 
@@ -103,25 +116,75 @@ public final class Tls {
 
     public SslHandler acceptPeer(ByteBufAllocator allocator) {
         TlsContexts used = current;
+        return tracked(used.anyPeers().get().newHandler(allocator), used);
+    }
+
+    /** For a caller that offers {@link #USUAL_PEER_PROTOCOL}. */
+    public SslHandler acceptUsualPeer(ByteBufAllocator allocator) {
+        TlsContexts used = current;
         return tracked(used.peers().newHandler(allocator), used);
     }
 
     /** As a client, which shows no certificate. */
     public SslHandler dial(ByteBufAllocator allocator, String host, int port) {
         TlsContexts used = current;
-        return tracked(used.asClient().newHandler(allocator, host, port), used);
+        return tracked(used.asClient().get().newHandler(allocator, host, port), used);
     }
 
     public SslHandler dialPeer(ByteBufAllocator allocator, String host, int port) {
         TlsContexts used = current;
-        SslHandler handler = tracked(used.asPeer().newHandler(allocator, host, port), used);
+        String peer = host + ":" + port;
+        if (used.hasUsualKeys() && !needingTheJdk.contains(peer)) {
+            SslHandler usual = new SslHandler(used.asPeer().newEngine(allocator, host, port)) {
+                @Override
+                public void channelActive(ChannelHandlerContext context) throws Exception {
+                    onFailure(this, () -> needingTheJdk.add(peer));
+                    super.channelActive(context);
+                }
+            };
+            return tracked(usual, used);
+        }
+        SslHandler handler = tracked(used.asAnyPeer().get().newHandler(allocator, host, port), used);
+        // Then it was not for its key. A dying peer, for one, accepts a connection and never answers.
+        onFailure(handler, () -> needingTheJdk.remove(peer));
         SSLParameters parameters = handler.engine().getSSLParameters();
         parameters.setApplicationProtocols(new String[] {PEER_PROTOCOL});
         handler.engine().setSSLParameters(parameters);
         return handler;
     }
 
+    private static void onFailure(SslHandler handler, Runnable action) {
+        handler.handshakeFuture().addListener(handshake -> {
+            if (!handshake.isSuccess()) {
+                action.run();
+            }
+        });
+    }
+
+    /**
+     * Joins the start of a record to the next read. Netty would grow the first buffer instead, with new memory from the
+     * system, and keep what it has decrypted for sixteen reads.
+     */
+    private static ByteBuf join(ByteBufAllocator allocator, ByteBuf unread, ByteBuf next) {
+        if (!unread.isReadable()) {
+            unread.release();
+            return next;
+        }
+        ByteBuf joined = unread;
+        if (!unread.isWritable(next.readableBytes())) {
+            int bytes = allocator.calculateNewCapacity(unread.readableBytes() + next.readableBytes(), Integer.MAX_VALUE);
+            joined = allocator.ioBuffer(bytes).writeBytes(unread);
+            unread.release();
+        }
+        joined.writeBytes(next);
+        next.release();
+        return joined;
+    }
+
     private SslHandler tracked(SslHandler handler, TlsContexts used) {
+        if (!(handler.engine() instanceof ReferenceCountedOpenSslEngine)) {
+            handler.setCumulator(Tls::join);
+        }
         handler.handshakeFuture().addListener(handshake -> {
             SSLSession session = handler.engine().getSession();
             if (handshake.isSuccess() && isNode(session)) {

@@ -1,5 +1,9 @@
 package io.twinlog.server.security;
 
+import javax.net.ssl.SSLException;
+import io.netty.handler.ssl.OpenSslSessionContext;
+import io.netty.handler.ssl.OpenSslCachingX509KeyManagerFactory;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -48,17 +52,23 @@ import org.bouncycastle.openssl.PEMParser;
 /**
  * What one reading of a node's certificate, key and authority gives.
  *
+ * @param hasUsualKeys whether BoringSSL takes the chain's keys and signatures. If not, the contexts of peers are the JDK's
+ * @param anyPeers the JDK's form of {@code peers}, which takes any key from the other end, as {@code asAnyPeer} does
  * @param expires when the certificate does, or the authority that signed it if that is sooner
  */
 record TlsContexts(
         Pem pem,
+        boolean hasUsualKeys,
         SslContext peers,
+        LazyContext anyPeers,
         SslContext clients,
         SslContext asPeer,
-        SslContext asClient,
+        LazyContext asAnyPeer,
+        LazyContext asClient,
         X509TrustManager trust,
         Instant expires) {
     private static final Pattern PKCS8 = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)");
+    private static final Pattern USUAL_SIGNATURE = Pattern.compile("SHA(256|384|512)with(RSA|ECDSA)");
     private static final String PROTOCOL = "TLSv1.3";
     private static final List<String> CIPHERS =
             List.of("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256");
@@ -85,13 +95,26 @@ record TlsContexts(
         try {
             X509TrustManager trust = trusting(authorities);
             KeyManagerFactory keys = keyManagers(privateKey(pem.key, chain.getFirst()), chain);
+            SSLContext jdk = SSLContext.getInstance(PROTOCOL);
+            jdk.init(keys.getKeyManagers(), new TrustManager[] {trust}, null);
+            LazyContext anyPeers = new LazyContext(() -> forPeers(jdk));
+            LazyContext asAnyPeer = new LazyContext(() -> build(forDialing(trust).keyManager(keys)));
+            // BoringSSL's handshake costs a quarter of the JDK's, and far less while the JDK's code is cold.
+            boolean usualKey = OpenSsl.isAvailable() && isUsual(chain.getFirst().getPublicKey());
+            boolean usual = usualKey && chain.stream().allMatch(each -> USUAL_SIGNATURE.matcher(each.getSigAlgName()).matches());
+            KeyManagerFactory cachedKeys = new OpenSslCachingX509KeyManagerFactory(keys);
             return new TlsContexts(
                     pem,
-                    forPeers(keys, trust),
+                    usual,
+                    usual
+                            ? build(SslContextBuilder.forServer(cachedKeys).trustManager(trust).clientAuth(ClientAuth.OPTIONAL))
+                            : anyPeers.get(),
+                    anyPeers,
                     // Clients are asked for no certificate, or browsers would prompt for one.
-                    build(SslContextBuilder.forServer(keys).sslProvider(fastestFor(chain.getFirst()))),
-                    build(forDialing(trust).keyManager(keys)),
-                    build(forDialing(trust)),
+                    build(SslContextBuilder.forServer(cachedKeys).sslProvider(usualKey ? SslProvider.OPENSSL : SslProvider.JDK)),
+                    usual ? asUsualPeer(cachedKeys, trust) : asAnyPeer.get(),
+                    asAnyPeer,
+                    new LazyContext(() -> build(forDialing(trust))),
                     trust,
                     expiry(chain, authorities));
         } catch (GeneralSecurityException | IllegalArgumentException e) {
@@ -99,9 +122,18 @@ record TlsContexts(
         }
     }
 
-    /** Netty's default is BoringSSL, whose handshake costs a quarter of the JDK's, but which takes only the usual keys. */
-    private static SslProvider fastestFor(X509Certificate certificate) {
-        return isUsual(certificate.getPublicKey()) ? SslContext.defaultServerProvider() : SslProvider.JDK;
+    private static SslContext asUsualPeer(KeyManagerFactory keys, X509TrustManager trust) throws SSLException {
+        SslContext context = build(forDialing(trust)
+                .sslProvider(SslProvider.OPENSSL)
+                .keyManager(keys)
+                .applicationProtocolConfig(new ApplicationProtocolConfig(
+                        ApplicationProtocolConfig.Protocol.ALPN,
+                        ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                        ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                        Tls.USUAL_PEER_PROTOCOL)));
+        // A resumed session would show no certificate, and so could outlive one.
+        ((OpenSslSessionContext) context.sessionContext()).setSessionCacheEnabled(false);
+        return context;
     }
 
     private static boolean isUsual(PublicKey key) {
@@ -118,9 +150,7 @@ record TlsContexts(
     }
 
     /** Netty's builder would load all of Bouncy Castle for this, as it would to read any key. That delays a start by a fifth. */
-    private static SslContext forPeers(KeyManagerFactory keys, X509TrustManager trust) throws GeneralSecurityException {
-        SSLContext context = SSLContext.getInstance(PROTOCOL);
-        context.init(keys.getKeyManagers(), new TrustManager[] {trust}, null);
+    private static SslContext forPeers(SSLContext context) {
         return new JdkSslContext(
                 context,
                 false,
@@ -169,7 +199,7 @@ record TlsContexts(
         return managers;
     }
 
-    private static SslContext build(SslContextBuilder builder) throws IOException {
+    private static SslContext build(SslContextBuilder builder) throws SSLException {
         return builder.protocols(PROTOCOL).ciphers(CIPHERS).build();
     }
 

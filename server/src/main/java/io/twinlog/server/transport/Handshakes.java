@@ -1,5 +1,7 @@
 package io.twinlog.server.transport;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -61,7 +63,18 @@ final class Handshakes {
 
     /** The name only chooses a queue, and proves nothing. So it need not be parsed out of its extension. */
     static boolean asksAsPeer(ByteBuf clientHello) {
-        return clientHello.toString(StandardCharsets.ISO_8859_1).contains(Tls.PEER_PROTOCOL);
+        return offers(clientHello, Tls.PEER_PROTOCOL);
+    }
+
+    private static boolean offers(ByteBuf clientHello, String protocol) {
+        return clientHello.toString(StandardCharsets.ISO_8859_1).contains(protocol);
+    }
+
+    private SslHandler answerTo(ByteBuf clientHello, ByteBufAllocator allocator) {
+        if (offers(clientHello, Tls.USUAL_PEER_PROTOCOL)) {
+            return tls.acceptUsualPeer(allocator);
+        }
+        return asksAsPeer(clientHello) ? tls.acceptPeer(allocator) : tls.accept(allocator);
     }
 
     /** Goes on reading while it waits, so that it sees a caller leave. */
@@ -85,15 +98,14 @@ final class Handshakes {
             context.channel().config().setAutoRead(held.readableBytes() < MOST_HELD_BYTES);
             if (!queued && isEnoughToBegin(held)) {
                 queued = true;
-                boolean peer = asksAsPeer(held);
-                (peer ? peers : clients).add(context.channel(), () -> begin(context, peer));
+                (asksAsPeer(held) ? peers : clients).add(context.channel(), () -> begin(context));
             }
         }
 
-        private void begin(ChannelHandlerContext context, boolean peer) {
+        private void begin(ChannelHandlerContext context) {
             onBegun.run();
             context.pipeline()
-                    .replace(this, null, peer ? tls.acceptPeer(context.alloc()) : tls.accept(context.alloc()));
+                    .replace(this, null, answerTo(held, context.alloc()));
             context.channel().config().setAutoRead(true);
             context.pipeline().fireChannelRead(held).fireChannelReadComplete();
         }

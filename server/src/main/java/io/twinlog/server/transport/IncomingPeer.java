@@ -17,7 +17,7 @@ final class IncomingPeer extends FrameReader {
     /** Whatever arrives this long after the last receipt gets one, so the sender can tell that the path works. */
     static final long RECEIPT_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-    /** Entries of the memory log up to this size are read into one array, which stays in the processor's cache. */
+    /** Entries of the memory log and parts of copies up to this size are read into one array, which stays in the processor's cache. */
     private static final int MOST_REUSED_BYTES = 512 << 10;
 
     private final TcpPeerNetwork peers;
@@ -51,7 +51,8 @@ final class IncomingPeer extends FrameReader {
     @Override
     protected byte[] arrayFor(int frameLength) {
         messageLength = frameLength;
-        if (hello == null || hello.lane() != Lane.MEMORY_LOG || frameLength > MOST_REUSED_BYTES) {
+        boolean streams = hello != null && (hello.lane() == Lane.MEMORY_LOG || hello.lane() == Lane.BULK);
+        if (!streams || frameLength > MOST_REUSED_BYTES) {
             return new byte[frameLength];
         }
         if (reused.length < frameLength) {

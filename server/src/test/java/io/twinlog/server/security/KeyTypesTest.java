@@ -1,5 +1,10 @@
 package io.twinlog.server.security;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.OpenSslEngine;
+import javax.net.ssl.SSLException;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -69,6 +74,58 @@ class KeyTypesTest {
                         .getSession()))
                 .as("whether the caller counts as a node")
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"secp256r1, secp256r1", "secp521r1, secp256r1", "secp256r1, secp384r1"})
+    void peersWithUsualKeysKnowEachOtherThroughBoringSsl(String authorityType, String type) throws Exception {
+        KeyPair authority = keys(authorityType);
+        SslHandler caller = node(authority, type).dialPeer(ALLOCATOR, HOST, 0);
+        SslHandler called = node(authority, type).acceptUsualPeer(ALLOCATOR);
+        TlsContexts.handshake(caller, called);
+
+        assertThat(List.of(caller.engine(), called.engine()))
+                .allMatch(engine -> engine instanceof OpenSslEngine && Tls.isNode(engine.getSession()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Ed25519", "Ed448", "secp521r1"})
+    void aPeerWithAnUnusualKeyIsReachedByTheSecondTry(String type) throws Exception {
+        KeyPair authority = keys("secp256r1");
+        Tls usual = node(authority, "secp256r1");
+        Tls unusual = node(authority, type);
+        EmbeddedChannel dialing = new EmbeddedChannel(usual.dialPeer(ALLOCATOR, HOST, 0));
+        EmbeddedChannel answering = new EmbeddedChannel(unusual.acceptUsualPeer(ALLOCATOR));
+        assertThat(catchThrowable(() -> answering.writeInbound(dialing.<Object>readOutbound()))).isNotNull();
+        var _ = dialing.close();
+
+        SslHandler again = usual.dialPeer(ALLOCATOR, HOST, 0);
+        TlsContexts.handshake(again, unusual.acceptPeer(ALLOCATOR));
+        assertThat(Tls.isNode(again.engine().getSession())).isTrue();
+    }
+
+    @Test
+    void boringSslTakesNoPeerOfAnotherAuthorityOrHost() throws Exception {
+        Tls ours = node(keys("secp256r1"), "secp256r1");
+        KeyPair authority = keys("secp256r1");
+        KeyPair own = keys("secp256r1");
+        Tls theirs = node(authority, "secp256r1");
+        Tls trustingThem = new Tls(
+                certificate(new X500Name("OU=" + Tls.NODE_UNIT + ",CN=" + HOST), own, keys("secp256r1")),
+                file("PRIVATE KEY", own.getPrivate().getEncoded()),
+                certificate(AUTHORITY, authority, authority));
+
+        for (SslHandler caller : List.of(
+                ours.dialPeer(ALLOCATOR, HOST, 0),
+                trustingThem.dialPeer(ALLOCATOR, HOST, 0),
+                theirs.dialPeer(ALLOCATOR, "elsewhere", 0))) {
+            SslHandler called = theirs.acceptUsualPeer(ALLOCATOR);
+            assertThat(catchThrowable(() -> TlsContexts.handshake(caller, called))).hasCauseInstanceOf(SSLException.class);
+            assertThat(called.handshakeFuture().isSuccess()).isFalse();
+        }
+        SslHandler calledWithoutCertificate = theirs.acceptUsualPeer(ALLOCATOR);
+        TlsContexts.handshake(theirs.dial(ALLOCATOR, HOST, 0), calledWithoutCertificate);
+        assertThat(Tls.isNode(calledWithoutCertificate.engine().getSession())).isFalse();
     }
 
     @Test
