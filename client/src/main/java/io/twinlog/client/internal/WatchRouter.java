@@ -26,9 +26,10 @@ public final class WatchRouter {
     private static final int MOST_GAPS_DOUBTED = 4;
 
     // Waking its listener is most of what an idle watch costs, so listeners take turns to hear that only the version
-    // has moved.
-    private static final long TURN_PERIOD = 80 * Timing.MS;
-    private static final int FEWEST_IN_A_TURN = 8;
+    // has moved. Those of one turn share their wake-ups.
+    private static final long SHORTEST_TURN = 80 * Timing.MS;
+    private static final long ROUND_PER_WATCH = 10 * Timing.MS;
+    private static final int FEWEST_IN_A_TURN = 128;
     private static final int MOST_TURNS = 32;
 
     private final Timing timing;
@@ -71,7 +72,7 @@ public final class WatchRouter {
         stop(watch);
     }
 
-    /** Returns whether any watch is without a node, or has progress still to tell. */
+    /** Returns whether any watch is without a node, or has progress to tell soon. */
     boolean tick(long now) {
         boolean homeless = false;
         long promisedBytes = 0;
@@ -100,7 +101,7 @@ public final class WatchRouter {
         }
         placement.toMoveOffManager(all, now).forEach(watch -> move(watch, now));
         tellProgress(now);
-        return homeless || !untold.isEmpty();
+        return homeless || (!untold.isEmpty() && turnPeriod() < Timing.TICK_IDLE);
     }
 
     /** Its node is well, so what that has vouched for still holds. */
@@ -305,10 +306,18 @@ public final class WatchRouter {
 
     private void tellProgress(long now) {
         if (!untold.isEmpty() && now >= nextTurnAt) {
-            nextTurnAt = now + TURN_PERIOD;
-            int turn = Math.max(FEWEST_IN_A_TURN, all.size() / MOST_TURNS);
-            untold.stream().limit(turn).toList().forEach(this::tellProgress);
+            nextTurnAt = now + turnPeriod();
+            untold.stream().limit(watchesInATurn()).toList().forEach(this::tellProgress);
         }
+    }
+
+    private int watchesInATurn() {
+        return Math.max(FEWEST_IN_A_TURN, all.size() / MOST_TURNS);
+    }
+
+    private long turnPeriod() {
+        long round = Math.min(all.size() * ROUND_PER_WATCH, MOST_TURNS * SHORTEST_TURN);
+        return Math.max(SHORTEST_TURN, round * watchesInATurn() / Math.max(watchesInATurn(), all.size()));
     }
 
     /** A watch that has no room goes to the back of the line. */

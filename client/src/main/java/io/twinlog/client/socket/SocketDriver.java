@@ -25,6 +25,8 @@ public final class SocketDriver implements Driver {
         return thread;
     });
 
+    private static final ListenerThreads LISTENERS = new ListenerThreads(HELPERS);
+
     private static final class SharedLoop {
         final EventLoop loop = new EventLoop(LOOPS.size());
         int clients;
@@ -112,7 +114,7 @@ public final class SocketDriver implements Driver {
 
     @Override
     public void offload(Runnable task) {
-        HELPERS.execute(task);
+        LISTENERS.execute(task);
     }
 
     @Override
