@@ -34,7 +34,8 @@ class ListenerThreadsTest {
             for (int i = 0; i < 8; i++) {
                 threads.execute(together::arriveAndAwaitAdvance);
             }
-            assertThat(together.awaitAdvanceInterruptibly(0, 1, TimeUnit.MINUTES)).isOne();
+            assertThat(together.awaitAdvanceInterruptibly(0, 1, TimeUnit.MINUTES))
+                    .isOne();
         }
     }
 

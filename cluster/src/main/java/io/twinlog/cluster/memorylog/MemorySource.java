@@ -33,6 +33,8 @@ public final class MemorySource {
     private static final int REPLICAS_PER_VOTER = 1;
     private static final int REPLICAS_PER_REPLICA = 3;
     private static final int MAX_STREAMS = 64;
+    /** With one part in each pass, a copy would get the less of the loop the busier that is. */
+    private static final int REPLIES_PER_PASS = 4;
 
     private final ClusterContext context;
     private final EpochTables tables;
@@ -93,11 +95,17 @@ public final class MemorySource {
     /** Answers what can be answered, and returns when it next has work. */
     public long poll() {
         long next = Long.MAX_VALUE;
-        if (!streams.isEmpty()) {
+        for (int replies = 0; !streams.isEmpty(); ) {
+            next = Long.MAX_VALUE;
             for (PullStream stream : streams.values()) {
-                next = Math.min(next, stream.poll());
+                long due = stream.poll();
+                replies += due == 0 ? 1 : 0;
+                next = Math.min(next, due);
             }
             streams.values().removeIf(PullStream::ended);
+            if (next != 0 || replies >= REPLIES_PER_PASS) {
+                break;
+            }
         }
         return next;
     }

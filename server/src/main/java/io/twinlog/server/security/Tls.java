@@ -1,14 +1,10 @@
 package io.twinlog.server.security;
 
-import javax.net.ssl.SSLHandshakeException;
-import javax.net.ssl.SSLException;
-import io.netty.channel.ChannelHandlerContext;
-import java.util.List;
-import java.util.Set;
-import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.twinlog.ports.FeatureLevel;
@@ -22,6 +18,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
 import javax.naming.InvalidNameException;
@@ -172,7 +169,8 @@ public final class Tls {
         }
         ByteBuf joined = unread;
         if (!unread.isWritable(next.readableBytes())) {
-            int bytes = allocator.calculateNewCapacity(unread.readableBytes() + next.readableBytes(), Integer.MAX_VALUE);
+            int bytes =
+                    allocator.calculateNewCapacity(unread.readableBytes() + next.readableBytes(), Integer.MAX_VALUE);
             joined = allocator.ioBuffer(bytes).writeBytes(unread);
             unread.release();
         }

@@ -1,9 +1,5 @@
 package io.twinlog.server.security;
 
-import javax.net.ssl.SSLException;
-import io.netty.handler.ssl.OpenSslSessionContext;
-import io.netty.handler.ssl.OpenSslCachingX509KeyManagerFactory;
-import io.netty.handler.ssl.OpenSsl;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -12,6 +8,9 @@ import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.IdentityCipherSuiteFilter;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslCachingX509KeyManagerFactory;
+import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -43,6 +42,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -98,20 +98,28 @@ record TlsContexts(
             SSLContext jdk = SSLContext.getInstance(PROTOCOL);
             jdk.init(keys.getKeyManagers(), new TrustManager[] {trust}, null);
             LazyContext anyPeers = new LazyContext(() -> forPeers(jdk));
-            LazyContext asAnyPeer = new LazyContext(() -> build(forDialing(trust).keyManager(keys)));
+            LazyContext asAnyPeer =
+                    new LazyContext(() -> build(forDialing(trust).keyManager(keys)));
             // BoringSSL's handshake costs a quarter of the JDK's, and far less while the JDK's code is cold.
             boolean usualKey = OpenSsl.isAvailable() && isUsual(chain.getFirst().getPublicKey());
-            boolean usual = usualKey && chain.stream().allMatch(each -> USUAL_SIGNATURE.matcher(each.getSigAlgName()).matches());
+            boolean usual = usualKey
+                    && chain.stream()
+                            .allMatch(each -> USUAL_SIGNATURE
+                                    .matcher(each.getSigAlgName())
+                                    .matches());
             KeyManagerFactory cachedKeys = new OpenSslCachingX509KeyManagerFactory(keys);
             return new TlsContexts(
                     pem,
                     usual,
                     usual
-                            ? build(SslContextBuilder.forServer(cachedKeys).trustManager(trust).clientAuth(ClientAuth.OPTIONAL))
+                            ? build(SslContextBuilder.forServer(cachedKeys)
+                                    .trustManager(trust)
+                                    .clientAuth(ClientAuth.OPTIONAL))
                             : anyPeers.get(),
                     anyPeers,
                     // Clients are asked for no certificate, or browsers would prompt for one.
-                    build(SslContextBuilder.forServer(cachedKeys).sslProvider(usualKey ? SslProvider.OPENSSL : SslProvider.JDK)),
+                    build(SslContextBuilder.forServer(cachedKeys)
+                            .sslProvider(usualKey ? SslProvider.OPENSSL : SslProvider.JDK)),
                     usual ? asUsualPeer(cachedKeys, trust) : asAnyPeer.get(),
                     asAnyPeer,
                     new LazyContext(() -> build(forDialing(trust))),

@@ -1,12 +1,12 @@
 package io.twinlog.server.transport;
 
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.EventExecutor;
 import io.twinlog.server.security.Tls;
 import java.nio.charset.StandardCharsets;
@@ -104,8 +104,7 @@ final class Handshakes {
 
         private void begin(ChannelHandlerContext context) {
             onBegun.run();
-            context.pipeline()
-                    .replace(this, null, answerTo(held, context.alloc()));
+            context.pipeline().replace(this, null, answerTo(held, context.alloc()));
             context.channel().config().setAutoRead(true);
             context.pipeline().fireChannelRead(held).fireChannelReadComplete();
         }

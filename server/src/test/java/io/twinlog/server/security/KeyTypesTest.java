@@ -1,14 +1,12 @@
 package io.twinlog.server.security;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.ssl.OpenSslEngine;
-import javax.net.ssl.SSLException;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.OpenSslEngine;
 import io.netty.handler.ssl.SslHandler;
 import io.twinlog.ports.FeatureLevel;
 import java.math.BigInteger;
@@ -21,6 +19,8 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
+import javax.net.ssl.SSLException;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -96,7 +96,8 @@ class KeyTypesTest {
         Tls unusual = node(authority, type);
         EmbeddedChannel dialing = new EmbeddedChannel(usual.dialPeer(ALLOCATOR, HOST, 0));
         EmbeddedChannel answering = new EmbeddedChannel(unusual.acceptUsualPeer(ALLOCATOR));
-        assertThat(catchThrowable(() -> answering.writeInbound(dialing.<Object>readOutbound()))).isNotNull();
+        assertThat(catchThrowable(() -> answering.writeInbound(dialing.<Object>readOutbound())))
+                .isNotNull();
         var _ = dialing.close();
 
         SslHandler again = usual.dialPeer(ALLOCATOR, HOST, 0);
@@ -120,7 +121,8 @@ class KeyTypesTest {
                 trustingThem.dialPeer(ALLOCATOR, HOST, 0),
                 theirs.dialPeer(ALLOCATOR, "elsewhere", 0))) {
             SslHandler called = theirs.acceptUsualPeer(ALLOCATOR);
-            assertThat(catchThrowable(() -> TlsContexts.handshake(caller, called))).hasCauseInstanceOf(SSLException.class);
+            assertThat(catchThrowable(() -> TlsContexts.handshake(caller, called)))
+                    .hasCauseInstanceOf(SSLException.class);
             assertThat(called.handshakeFuture().isSuccess()).isFalse();
         }
         SslHandler calledWithoutCertificate = theirs.acceptUsualPeer(ALLOCATOR);

@@ -21,14 +21,14 @@ final class RowScanner {
     /** Most scans stop after a few rows, so the window starts small. */
     private static final int FIRST_WINDOW = 8;
 
-    private static final int WINDOW = 32;
-    private static final int ROWS_PER_BUCKET = 4;
+    private static final int LARGEST_WINDOW = 128;
 
     /** The number of the table that is being scanned. */
     int owner;
 
     private final KeyCursor cursor;
     private final CacheWarmer warmer = new CacheWarmer();
+    private final long[] ahead = new long[4 * LARGEST_WINDOW];
     private ByteSink fence = new ByteSink();
     private ByteSink nextFence = new ByteSink();
     private long[] sorted = new long[2 * Bucket.CELLS];
@@ -184,7 +184,7 @@ final class RowScanner {
         }
         for (int warmEnd = 0; next < endHash; next = index.hashAfterBucketOf(next)) {
             if (next >= warmEnd) {
-                warmEnd = warmBuckets(index, next);
+                warmEnd = warmBuckets(index, next, endHash);
             }
             long bucket = cursor.openBucket(index, next, (use & KeyCursor.WRITE) != 0);
             int outcome = bucket == 0 ? BUSY : scanBucket(table, bucket, next, endHash, visitor);
@@ -226,17 +226,53 @@ final class RowScanner {
     }
 
     /** Returns the first hash beyond the buckets whose rows it loaded. They are not latched yet, so it only guesses. */
-    private int warmBuckets(HashIndex index, int firstHash) {
+    private int warmBuckets(HashIndex index, int firstHash, int endHash) {
         int hash = firstHash;
-        for (int queued = 0; queued < window && hash < HashIndex.HASH_LIMIT; queued += ROWS_PER_BUCKET) {
-            long bucket = index.bucketOf(hash);
-            for (int i = 0; i < Bucket.CELLS && Memory.getLong(Bucket.cell(bucket, i)) != 0; i++) {
-                warmer.addBlock(TaggedAddress.blockAt(Bucket.cell(bucket, i)));
-            }
+        int count = 0;
+        for (int buckets = 0; count < window && buckets < window && hash < endHash; buckets++) {
+            count = queueLine(index.bucketOf(hash), count);
             hash = index.hashAfterBucketOf(hash);
+        }
+        for (int seen = 0; seen < count; ) {
+            warmer.loadStarts();
+            for (int loaded = count; seen < loaded; seen++) {
+                count = queueBelow(ahead[seen], count);
+            }
         }
         loadWindow();
         return hash;
+    }
+
+    /** Queues the blocks that an overflow line or a small leaf points to. These methods return how many are queued then. */
+    private int queueBelow(long block, int queued) {
+        int sizeClass = Block.sizeClass(block);
+        if (sizeClass == SizeClass.OVERFLOW_LINE) {
+            return queueLine(block, queued);
+        }
+        int count = queued;
+        if (SizeClass.isLeaf(sizeClass)) {
+            for (int i = Math.min(TreeNode.count(block), FIRST_WINDOW) - 1; i >= 0; i--) {
+                count = queue(TreeNode.row(block, i), count);
+            }
+        }
+        return count;
+    }
+
+    private int queueLine(long line, int queued) {
+        int count = queued;
+        for (int i = 0; i < Bucket.CELLS && Memory.getLong(Bucket.cell(line, i)) != 0; i++) {
+            count = queue(TaggedAddress.blockAt(Bucket.cell(line, i)), count);
+        }
+        return count;
+    }
+
+    private int queue(long block, int queued) {
+        if (queued == ahead.length) {
+            return queued;
+        }
+        ahead[queued] = block;
+        warmer.addBlock(block);
+        return queued + 1;
     }
 
     private boolean visitRows(long leaf, int first, int end, RowVisitor visitor) {
@@ -244,8 +280,8 @@ final class RowScanner {
         for (int i = first; i < end; i++) {
             if (i == warmEnd) {
                 warmEnd = Math.min(end, i + window);
-                for (int ahead = i; ahead < warmEnd; ahead++) {
-                    warmer.addBlock(TreeNode.row(leaf, ahead));
+                for (int next = i; next < warmEnd; next++) {
+                    warmer.addBlock(TreeNode.row(leaf, next));
                 }
                 loadWindow();
             }
@@ -258,7 +294,7 @@ final class RowScanner {
 
     private void loadWindow() {
         warmer.load();
-        window = WINDOW;
+        window = Math.min(2 * window, LARGEST_WINDOW);
     }
 
     private boolean visit(long block, RowVisitor visitor) {

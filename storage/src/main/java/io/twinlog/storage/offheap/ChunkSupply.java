@@ -46,10 +46,10 @@ public final class ChunkSupply {
         return chunk;
     }
 
-    /** Returns a huge page that is ready for use. If none is, small pages spread the cost of the faults. */
+    /** Returns a huge page. It is ready for use, unless the tables grow faster than the stock. */
     public int takeHuge() {
         Integer ready = stock.poll();
-        int chunk = ready != null ? ready : mapOne();
+        int chunk = ready != null ? ready : mapHuge();
         lent.incrementAndGet();
         pager.execute(this::restock);
         return chunk;
@@ -84,6 +84,12 @@ public final class ChunkSupply {
         return chunk;
     }
 
+    private int mapHuge() {
+        int chunk = mapOne();
+        AddressSpace.askForHugePage(chunk);
+        return chunk;
+    }
+
     private void releaseOne() {
         Integer chunk = returned.poll();
         if (chunk != null) {
@@ -94,8 +100,7 @@ public final class ChunkSupply {
 
     private void restock() {
         while (stock.remainingCapacity() > 0 && lent.get() > 0) {
-            int chunk = mapOne();
-            AddressSpace.askForHugePage(chunk);
+            int chunk = mapHuge();
             for (int offset = 0; offset < AddressSpace.CHUNK_BYTES; offset += SMALL_PAGE_BYTES) {
                 Memory.putLong(AddressSpace.startOf(chunk) + offset, 0);
             }

@@ -9,6 +9,7 @@ import io.twinlog.storage.memory.MemoryTable;
 import io.twinlog.storage.memory.RowVisitor;
 import io.twinlog.storage.memory.SlicedScan;
 import io.twinlog.transactions.commit.Safepoint;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.zip.CRC32C;
@@ -132,13 +133,14 @@ public final class MemoryCopy {
 
     /** Call this when exactly what was read is committed. */
     public byte[] content() {
-        ByteSink out = new ByteSink(rows.size() + 64)
-                .writeByte((first ? FIRST : 0) | (listsLackedEntries ? LISTS_LACKED_ENTRIES : 0));
+        ByteSink out = new ByteSink().writeByte((first ? FIRST : 0) | (listsLackedEntries ? LISTS_LACKED_ENTRIES : 0));
         if (first) {
             state.committed().write(out.writeVarLong(state.registration()).writeString(state.registeredNode()));
             state.outcomes().write(out);
         }
-        return out.writeRaw(rows.array(), 0, rows.size()).toByteArray();
+        byte[] content = Arrays.copyOf(out.array(), out.size() + rows.size());
+        System.arraycopy(rows.array(), 0, content, out.size(), rows.size());
+        return content;
     }
 
     public static void install(Safepoint safepoint, MemoryState state, ApplyBacklog backlog, byte[] content) {
