@@ -1,4 +1,5 @@
 package io.twinlog.node.leader;
+import io.twinlog.transactions.diskrows.StoreReader;
 
 import io.twinlog.node.sessions.OwnCalls;
 import io.twinlog.protocol.ErrorCode;
@@ -25,11 +26,13 @@ final class ExpirySweep {
     /** Enough to keep the worker busy while the earlier ones commit. */
     private static final int MEMORY_IN_FLIGHT = 24;
 
-    private static final int DISK_ROWS = 1024;
-    private static final int DELETES_PER_LISTING = 8;
+    /** A larger fetch would count as long, and few of its rows would be read at a time. */
+private static final int DISK_ROWS = StoreReader.SHORT_FETCH_ROWS;
+
+    private static final int DELETES_PER_LISTING = 16;
 
     /** Each delete that is on its way has a lane. Those before this one are for rows that nobody had locked. */
-    private static final int WAITING_LANE = 32;
+    private static final int WAITING_LANE = 64;
 
     private final Table table;
     private final boolean onDisk;

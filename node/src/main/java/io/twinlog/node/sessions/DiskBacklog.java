@@ -16,6 +16,8 @@ final class DiskBacklog {
     private static final int PART_IF_QUICK = 4;
     private static final int PART_IF_SLOW = 32;
 
+private static final int FEW_CALLS = 8;
+
     private final MemoryPool.Account waiting;
     private final long roomBytes;
     private int calls;
@@ -40,7 +42,10 @@ final class DiskBacklog {
         }
     }
 
-    boolean isFull(long nowNanos) {
+    /** Whether the session has no part in a long line of reads, and so is not refused for it. */
+boolean isSmall() { return calls < FEW_CALLS; }
+
+boolean isFull(long nowNanos) {
         return calls > 0
                 && waiting.heldBytes() > roomBytes / (lastWaitNanos > LONG_WAIT_NANOS ? PART_IF_SLOW : PART_IF_QUICK)
                 && nowNanos - movedNanos < Math.clamp(2 * lastWaitNanos, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);

@@ -1,4 +1,5 @@
 package io.twinlog.node.sessions;
+import io.twinlog.transactions.admission.BulkLimiter;
 
 import io.twinlog.ports.Access;
 import io.twinlog.ports.Caps;
@@ -48,7 +49,7 @@ final class Intake {
     private static final long NO_PROGRAM = Long.MIN_VALUE;
 
     final SerialCaller serial = new SerialCaller();
-    Caps caps = Caps.NONE;
+    Caps caps = Caps.NONE; BulkLimiter.Caller bulk;
 
     private final Session session;
     private final Worker worker;
@@ -90,7 +91,7 @@ final class Intake {
         this.session = session;
         this.worker = session.worker;
         this.place = worker.place;
-        this.share = worker.queue.newShare(this);
+        this.share = worker.queue.newShare(this); this.bulk = place.bulkLimiter.newCaller("");
 
         this.credit = new Credit(place.clock.nowNanos());
         this.programs =
@@ -99,7 +100,7 @@ final class Intake {
 
     /** The caller has authenticated. */
     void identify(Access access) {
-        caps = access.caps();
+        caps = access.caps(); bulk = place.bulkLimiter.newCaller(access.principal());
         share.belongTo(access.principal());
     }
 
@@ -152,8 +153,7 @@ final class Intake {
 
     /** Lets a stalled session try again. Returns whether it was stalled. */
     boolean resume() {
-        boolean was = stalled;
-        if (stalled) {
+        boolean was = stalled; if (stalled && !bulk.rests(place.clock.nowNanos())) {
             stalled = false;
             share.join();
         }
@@ -187,7 +187,8 @@ final class Intake {
                 }
                 break;
             }
-            Call call = toTakeAgain().pollFirst();
+            if (!first && bulk.lastWasBulk()) { break; }
+Call call = toTakeAgain().pollFirst();
             boolean isNew = call == null;
             if (call == null) {
                 ByteSource in = session.inbox.unread();
@@ -202,7 +203,8 @@ final class Intake {
                 }
             }
             if (call != null && !isShed(call, nowNanos)) {
-                if (isNew && !call.mayHaveRun && session.link().hasLookUps()) {
+                call.large |= call.encoded.hasProgram() && programOf(call.encoded) == largeProgram && !call.holdsAPlace();
+if (isNew && !call.mayHaveRun && session.link().hasLookUps()) {
                     // This call would overtake those that were sent again before it.
                     putBack(call);
                     stall();
@@ -218,7 +220,9 @@ final class Intake {
         return null;
     }
 
-    private ArrayDeque<Call> toTakeAgain() {
+    
+
+private ArrayDeque<Call> toTakeAgain() {
         return !awaited.isEmpty() ? awaited : !resent.isEmpty() ? resent : returned;
     }
 
@@ -275,7 +279,7 @@ final class Intake {
                     && (sequence <= binding.highestRecorded()
                             || !firstSent.session().equals(boundRecord));
         }
-        call.large = encoded.bytes() > Call.SMALL_BYTES || (encoded.hasProgram() && programOf(encoded) == largeProgram);
+        call.large = encoded.bytes() > Call.SMALL_BYTES;
         if (encoded.hasProgram() && encoded.preparedId() >= 0) {
             SessionPrograms.Slot slot = programs.get(encoded.preparedId());
             call.prepared = slot;
@@ -306,7 +310,8 @@ final class Intake {
 
     /** Returns true if the call is ready to run here. Otherwise it has been dealt with, or the session is stalled. */
     private boolean admit(Call call, boolean first, long nowNanos) {
-        if (call.bookedNanos == Call.NOT_BOOKED) {
+        if (call.bookedNanos == Call.NOT_BOOKED) { 
+
             // One that may have run must learn its outcome. It is booked if it has not.
             call.bookedNanos = call.mayHaveRun ? Long.MIN_VALUE : caps.book(nowNanos, call.deadlineNanos);
         }
@@ -315,7 +320,7 @@ final class Intake {
             return false;
         }
         if (call.bookedNanos > nowNanos
-                || (first && (call.binding != null || call.encoded.isRead()) && !worker.runner.hasRoom())) {
+                || (first && (call.binding != null || call.encoded.isRead()) && !worker.runner.hasRoom()) || !mayBegin(call, nowNanos)) {
             putBack(call);
             stall();
             return false;
@@ -329,7 +334,12 @@ final class Intake {
         return dispatch(call);
     }
 
-    /** A call that may have run is looked up first, and comes here again if it has not. */
+    /** One that has waited for something has paid already. Large ones that queued together would run with no gaps. */
+private boolean mayBegin(Call call, long nowNanos) {
+return call.holdsAPlace() || call.fetched != null || !runsHere(call)
+|| (!(call.large && bulk.isLimited(nowNanos) && session.largeRuns.isWaiting()) && bulk.mayBegin(nowNanos)); }
+
+/** A call that may have run is looked up first, and comes here again if it has not. */
     private boolean findsHeapFull(Call call) {
         return !call.mayHaveRun && place.heap.isNearlyFull();
     }
@@ -505,12 +515,12 @@ final class Intake {
         }
     }
 
-    void charge(long work) {
+    void charge(long work) { bulk.onRun(work);
         share.charge(work);
     }
 
     /** Runs after the calls of the session's turn have run. */
-    void endTurn(long nowNanos) {
+    void endTurn(long nanosPerWork, long nowNanos) { bulk.endTurn(nanosPerWork, nowNanos);
         if (arrivedNanos != Long.MAX_VALUE) {
             long waitNanos = nowNanos - arrivedNanos;
             arrivedNanos = Long.MAX_VALUE;

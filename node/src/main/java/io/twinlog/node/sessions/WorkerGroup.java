@@ -1,4 +1,5 @@
 package io.twinlog.node.sessions;
+import io.twinlog.transactions.admission.BulkLimiter;
 
 import io.twinlog.ports.Clock;
 import io.twinlog.ports.HeapGauge;
@@ -21,7 +22,7 @@ public final class WorkerGroup {
     final Safepoint safepoint;
     public final HeapBudget budget;
     public final Programs programs;
-    final DiskRows diskRows;
+    final DiskRows diskRows; final BulkLimiter bulkLimiter;
     public final Counters counters;
     final SchemaFeed schemaFeed;
     final SchemaFeed plainSchemaFeed;
@@ -43,7 +44,7 @@ public final class WorkerGroup {
             Counters counters) {
         this.clock = clock;
         this.heap = heap;
-        this.threads = threads;
+        this.threads = threads; this.bulkLimiter = new BulkLimiter(threads.helpers() + 1);
         this.safepoint = safepoint;
         this.budget = budget;
         this.programs = new Programs(budget.programs());

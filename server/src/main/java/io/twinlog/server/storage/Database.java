@@ -34,7 +34,7 @@ final class Database implements AutoCloseable {
     /** A gap this long is worth a merge of its files. */
     private static final int LONG_GAP = 20_000;
 
-    private static final int CHANGE_BYTES = 32;
+    private static final int CHANGE_BYTES = 32; private static final int KEPT_BATCH_BYTES = 2 << 20;
 
     private final Path home;
     private final StoreKind kind;
@@ -46,7 +46,10 @@ final class Database implements AutoCloseable {
     /** The log has none: its files are deleted whole as it is cut. */
     private final @Nullable Reclaimer reclaimer;
 
-    private boolean allSynced;
+    /** Writes that fit use this again, since fresh pages cost more than the copy into them. */
+private final org.rocksdb.WriteBatch keptBatch;
+
+private boolean allSynced;
     private @Nullable RedoLog redo;
 
     /** What the redo log held at the opening, until that has been replayed. */
@@ -63,7 +66,7 @@ final class Database implements AutoCloseable {
         rocks = writable
                 ? RocksDB.open(options.options(), home.toString())
                 : RocksDB.openReadOnly(options.readOnly(), home.toString());
-        reclaimer = writable && kind == StoreKind.TABLES ? new Reclaimer(rocks) : null;
+        reclaimer = writable && kind == StoreKind.TABLES ? new Reclaimer(rocks) : null; keptBatch = new org.rocksdb.WriteBatch(writable ? KEPT_BATCH_BYTES : 0);
     }
 
     static void create(Path folder, StoreKind kind, long memoryBytes) throws IOException {
@@ -164,8 +167,7 @@ final class Database implements AutoCloseable {
     }
 
     void write(List<WriteBatch> batches, boolean sync) throws IOException {
-        try (org.rocksdb.WriteBatch joined = new org.rocksdb.WriteBatch(encodedBytes(batches));
-                WriteOptions how = new WriteOptions()) {
+        int bytes = encodedBytes(batches); try (org.rocksdb.WriteBatch large = bytes > KEPT_BATCH_BYTES ? new org.rocksdb.WriteBatch(bytes) : null; WriteOptions how = new WriteOptions()) { org.rocksdb.WriteBatch joined = large == null ? keptBatch : large; joined.clear();
             if (allSynced && kind == StoreKind.LOG) {
                 WriteAheadFile.noteAllSynced(joined, seal);
             }
@@ -363,7 +365,7 @@ final class Database implements AutoCloseable {
             reclaimer.close();
         }
         snapshots.forEach(this::release);
-        rocks.close();
+        keptBatch.close(); rocks.close();
         options.close();
         mark.close();
         if (redo != null) {

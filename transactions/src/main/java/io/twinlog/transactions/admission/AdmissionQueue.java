@@ -18,7 +18,10 @@ public final class AdmissionQueue {
 
     private static final int PASSAGES_AVERAGED = 8;
 
-    private static final Use NO_USE = new Use();
+    /** Sweeps must delete rows faster than all credentials together write them. */
+private static final int SHARES_OF_OWN_WORK = 4;
+
+private static final Use NO_USE = new Use();
 
     private enum State {
         WAITING,
@@ -84,7 +87,7 @@ public final class AdmissionQueue {
         long held = pass.caller.use().admittedWeight;
         return open
                 && (admittedWeight == 0 || admittedWeight + pass.weight <= capacity)
-                && (held == 0 || held + pass.weight <= quota.weight());
+                && held + pass.weight <= pass.caller.shares * Math.max(quota.weight(), pass.weight);
     }
 
     private boolean isInTime(Pass pass, long waitNanos, long nowNanos) {
@@ -111,16 +114,18 @@ public final class AdmissionQueue {
 
         private long waitingWeight;
 
-        private String credential = "";
+        private String credential = ""; private int shares = 1;
 
         private Caller() {}
 
         /** Call this before it first joins. */
         public void belongTo(String name) {
-            credential = name;
+            credential = name; shares = name.equals(FairQueue.OWN_WORK) ? SHARES_OF_OWN_WORK : 1;
         }
 
-        private void addWaiting(long weight) {
+        public boolean isWaiting() { synchronized (AdmissionQueue.this) { return waitingWeight > 0; } }
+
+private void addWaiting(long weight) {
             int callers = Long.signum(waitingWeight + weight) - Long.signum(waitingWeight);
             waitingWeight += weight;
             AdmissionQueue.this.waitingWeight += weight;
@@ -171,7 +176,7 @@ public final class AdmissionQueue {
                 } else {
                     return pass;
                 }
-                end = pass.place + weight * Math.max(1, use().waitingCallers);
+                end = pass.place + Math.ceilDiv(weight * Math.max(1, use().waitingCallers), shares);
                 return pass;
             }
         }

@@ -15,9 +15,7 @@ import org.jspecify.annotations.Nullable;
  * So a credential gains nothing by opening more connections. Work is counted and not timed,
  * so a pause of the process changes nothing and the simulator sees the same turns. Idleness earns nothing, so a
  * caller that returns goes first, but only once.
- *
- * <p>A transaction cannot be cut into slices, and another's commit needs the thread several times. So after a long run a credential
- * rests for a moment, if others are using this queue. See journal/fair-shares.md.
+ * See journal/fair-shares.md.
  */
 public final class FairQueue<T> {
     /** A credential pays this as each turn begins, since many turns are given out before any has run. */
@@ -26,18 +24,7 @@ public final class FairQueue<T> {
     /** Sweeps and index builds take turns with the credentials under this name, which none can have. */
     public static final String OWN_WORK = "_own";
 
-    private static final long LONG_RUN_WORK = 12_000;
-
-    /** About half of what the work took. */
-    private static final long REST_NANOS_PER_WORK = 50;
-
-    private static final long SHARED_FOR_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-    private final List<Credential> resting = new ArrayList<>();
-    private @Nullable Credential lastServed;
-    private long batchBeganNanos;
-    private long batches;
-    private long sharedUntilNanos = Long.MIN_VALUE;
+    
     private final Level<Credential> credentials = new Level<>();
     private final Map<String, Credential> byName = new HashMap<>();
 
@@ -55,29 +42,7 @@ public final class FairQueue<T> {
         return credentials.waiting.isEmpty();
     }
 
-    /** Call this before the turns of each batch. In a queue that has no batches, nobody rests. */
-    public void beginBatch(long nowNanos) {
-        batchBeganNanos = nowNanos;
-        batches++;
-    }
-
-    /** Call this when no batch is running. Returns the nanoseconds until a caller can have a turn. */
-    public long waitNanos(Clock clock) {
-        long wait = Long.MAX_VALUE;
-        for (int i = resting.size() - 1; i >= 0; i--) {
-            Credential credential = resting.get(i);
-            long now = clock.nowNanos();
-            credential.restsUntilNanos =
-                    Math.min(credential.restsUntilNanos, now + REST_NANOS_PER_WORK * credential.workInBatch);
-            if (now < credential.restsUntilNanos) {
-                wait = Math.min(wait, credential.restsUntilNanos - now);
-            } else {
-                resting.remove(i).rests = false;
-                credential.rejoin();
-            }
-        }
-        return isEmpty() ? wait : 0;
-    }
+    
 
     /** Takes the next caller out of the line. It joins again if it still has calls when its turn is over. */
     public @Nullable T next() {
@@ -88,10 +53,7 @@ public final class FairQueue<T> {
         Share share = credential.callers.next();
         credential.work += WORK_PER_TURN;
         credential.rejoin();
-        if (!credential.equals(lastServed) && !credential.name.equals(OWN_WORK)) {
-            sharedUntilNanos = lastServed == null ? sharedUntilNanos : batchBeganNanos + SHARED_FOR_NANOS;
-            lastServed = credential;
-        }
+        
         return share.caller;
     }
 
@@ -144,33 +106,19 @@ public final class FairQueue<T> {
         final String name;
         final Level<Share> callers = new Level<>();
         int shares;
-        long batch;
-        long workInBatch;
-        boolean rests;
-        long restsUntilNanos;
+        
 
         Credential(String name) {
             this.name = name;
         }
 
         void rejoin() {
-            if (!rests && !callers.waiting.isEmpty()) {
+            if (!callers.waiting.isEmpty()) {
                 credentials.join(this);
             }
         }
 
-        void charge(long done) {
-            work += done;
-            workInBatch = done + (batch == batches ? workInBatch : 0);
-            batch = batches;
-            if (batches > 0 && workInBatch >= LONG_RUN_WORK && batchBeganNanos < sharedUntilNanos && !rests) {
-                rests = true;
-                restsUntilNanos = Long.MAX_VALUE;
-                resting.add(this);
-                credentials.waiting.remove(this);
-                waits = false;
-            }
-        }
+        
     }
 
     /** One caller's record of work. It belongs to the credential with no name until it is given another. */
@@ -196,7 +144,7 @@ public final class FairQueue<T> {
 
         public void charge(long done) {
             work += done;
-            credential.charge(done);
+            credential.work += done;
             workDone += done;
         }
 

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoreReader implements DiskReader {
     private static final int READS_IN_FLIGHT = 32;
     /** Fetches of more rows than this have a line of their own, so that a single row never waits behind them. */
-    private static final int SHORT_FETCH_ROWS = 512;
+    public static final int SHORT_FETCH_ROWS = 512;
 
     /**
      * A scan whose limit is above {@code SHORT_FETCH_ROWS} is first tried with this limit, since most scans find few
@@ -228,8 +228,8 @@ public final class StoreReader implements DiskReader {
         return true;
     }
 
-    private void moveToLongLine(Item item) {
-        if (item.fetch.asker.hasBegun()) {
+    /** A sweep or a build reads one page after another, so it would get through only one for each fetch of everybody else's. */
+private void moveToLongLine(Item item) { if (item.fetch.asker.hasBegun() || item.fetch.asker.credential().equals(FairQueue.OWN_WORK)) {
             longFetches.queue.addFirst(item);
         } else {
             longFetches.add(List.of(item));

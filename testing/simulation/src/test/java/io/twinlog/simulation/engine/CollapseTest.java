@@ -1,4 +1,6 @@
 package io.twinlog.simulation.engine;
+import static io.twinlog.client.TableBuilder.diskTable;
+import io.twinlog.protocol.ColumnType;
 
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.Terms.arg;
@@ -23,17 +25,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Nodes on which every step takes time are offered ten times what they can do, and then a third of it. */
 class CollapseTest extends EngineScenario {
 
-    enum Kind {
+    private static final String PAIRS = "pairs";
+
+enum Kind {
         MEMORY_WRITES,
-        DISK_WRITES,
-        SCANS,
+        DISK_WRITES, MIXED_WRITES, BULK_DISK_WRITES, COLD_READS, SCANS,
         READS,
         TRANSACTIONS
     }
 
     private final Prepared memoryWrite = addTo(MEMORY);
     private final Prepared diskWrite = addTo(DISK);
-    private final Prepared scan =
+    private final Prepared mixedWrite = addTo(DISK, MEMORY);
+private final Prepared bulkWrite = steps(steps -> many(50, row -> steps.put(PAIRS, with("id", arg(0)).and("number", row)).quiet())).prepare();
+private final Prepared coldRead = steps(steps -> steps.scan(Scan.of(PAIRS).prefix(with("id", arg(0))))).prepare();
+private final Prepared scan =
             steps(steps -> steps.scan(Scan.of(MEMORY).limit(1000)).quiet()).prepare();
     private List<Twinlog> clients = List.of();
     private Kind kind;
@@ -46,10 +52,7 @@ class CollapseTest extends EngineScenario {
     /** Only calls that were made from then on count as failed or slow. */
     private long countedFrom;
 
-    private static Prepared addTo(String table) {
-        return steps(steps ->
-                        steps.add(table, with("id", arg(0)), "count", value(1)).quiet())
-                .prepare();
+    private static Prepared addTo(String... tables) { return steps(steps -> List.of(tables).forEach(table -> steps.add(table, with("id", arg(0)), "count", value(1)).quiet())).prepare();
     }
 
     @ParameterizedTest
@@ -58,7 +61,7 @@ class CollapseTest extends EngineScenario {
         "MEMORY_WRITES,4000",
         "DISK_WRITES,300",
         "DISK_WRITES,4000",
-        "SCANS,300",
+        "MIXED_WRITES,300","MIXED_WRITES,4000","BULK_DISK_WRITES,300","BULK_DISK_WRITES,4000","COLD_READS,300","COLD_READS,4000","SCANS,300",
         "SCANS,4000",
         "READS,300",
         "READS,4000",
@@ -67,6 +70,9 @@ class CollapseTest extends EngineScenario {
     })
     void nearlyThePeakIsAnsweredAndAllIsNormalTwoSecondsLater(Kind offered, int timeoutMs) {
         kind = offered;
+if (kind == Kind.BULK_DISK_WRITES || kind == Kind.COLD_READS) {
+create(diskTable(PAIRS).key("id", ColumnType.STRING).key("number", ColumnType.INT64));
+cluster.nodes().forEach(node -> node.tableDisk().setSlowness(kind == Kind.COLD_READS ? 40 * MILLISECOND : 0)); }
         load(1000, (steps, number) -> steps.put(MEMORY, row(numbered(number), 0)));
         clients = many(6, _ -> cluster.connect().withTimeout(Duration.ofMillis(timeoutMs)));
         long copies = cluster.world().trace().count(Coverage.MEMORY_COPY_BEGUN);
@@ -84,7 +90,8 @@ class CollapseTest extends EngineScenario {
         slowestNanos = failed = 0;
         offer(peak / 3, 1);
         cluster.await("the last answers", () -> open == 0);
-        assertThat(share).as("the share of the peak").isGreaterThan(0.9);
+        
+assertThat(share).as("the share of the peak").isGreaterThan(0.9);
         assertThat(slowestInOverload).as("the slowest call").isLessThan((timeoutMs + 30) * MILLISECOND);
         assertThat(failed).as("failures afterwards").isZero();
         assertThat(slowestNanos).as("the slowest call afterwards").isLessThan(200 * MILLISECOND);
@@ -146,7 +153,7 @@ class CollapseTest extends EngineScenario {
         CompletableFuture<?> call = switch (kind) {
             case MEMORY_WRITES -> client.runAsync(memoryWrite, Arguments.of(key));
             case DISK_WRITES -> client.runAsync(diskWrite, Arguments.of(key));
-            case SCANS -> client.runAsync(scan, Arguments.none());
+            case MIXED_WRITES -> client.runAsync(mixedWrite, Arguments.of(key)); case BULK_DISK_WRITES -> client.runAsync(bulkWrite, Arguments.of(key)); case COLD_READS -> client.runAsync(coldRead, Arguments.of(key)); case SCANS -> client.runAsync(scan, Arguments.none());
             case READS -> client.reads().runAsync(scan, Arguments.none());
             case TRANSACTIONS ->
                 client.transactAsync(tx -> tx.getAsync(MEMORY, id(key)).thenApply(_ -> tx.put(MEMORY, row(key, 1))));

@@ -1,4 +1,5 @@
 package io.twinlog.simulation.engine;
+import io.twinlog.node.sessions.Worker;
 
 import io.twinlog.client.Steps;
 import io.twinlog.node.sessions.Session;
@@ -41,18 +42,28 @@ final class RawSession implements Outlet {
     /** Returns once it has been welcomed. All such sessions are on one worker. */
     RawSession(SimulatedCluster cluster, SimulatedNode node, int version, Access access) {
         this(cluster, node, access);
-        send(new Request.Hello(1, version, 0, ""));
-        cluster.await("a welcome", () -> !replies.isEmpty());
+        greet(version);
     }
 
     /** It has sent nothing yet, not even a hello. */
-    RawSession(SimulatedCluster cluster, SimulatedNode node, Access access) {
-        this.cluster = cluster;
+    RawSession(SimulatedCluster cluster, SimulatedNode node, Access access) { this(cluster, node, node.node().workers().getFirst(), access); }
+
+private RawSession(SimulatedCluster cluster, SimulatedNode node, Worker worker, Access access) { this.cluster = cluster;
         this.task = node.life().task();
-        this.session = node.node().workers().getFirst().open(this, (_, _) -> access);
+        this.session = worker.open(this, (_, _) -> access);
     }
 
-    RawSession attach(long clientId) {
+    /** Returns once it has been welcomed. The numbers go round the workers. */
+static RawSession onWorker(SimulatedCluster cluster, SimulatedNode node, int number, Access access) {
+List<Worker> workers = node.node().workers();
+RawSession session = new RawSession(cluster, node, workers.get(number % workers.size()), access);
+session.greet(Wire.HIGHEST_VERSION);
+return session;
+}
+
+private void greet(int version) { send(new Request.Hello(1, version, 0, "")); cluster.await("a welcome", () -> !replies.isEmpty()); }
+
+RawSession attach(long clientId) {
         send(new Request.Attach(clientId, 1));
         cluster.await("an attach", () -> !all(Reply.Attached.class).isEmpty());
         return this;

@@ -1,0 +1,82 @@
+package io.twinlog.simulation.engine;
+import io.twinlog.protocol.Reply;
+import io.twinlog.ports.Access;
+
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
+import io.twinlog.protocol.Command;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** One credential floods every worker of a lock manager that has a single processor, while another makes a few small calls. */
+class FloodTest extends EngineScenario {
+    private static final int CONNECTIONS = 12;
+    private static final int OPEN_CALLS = 8;
+    private static final int MILLIS = 900;
+
+    enum Kind {
+        SCANS,
+        COUNTS,
+        BULK_WRITES,
+        DISK_WRITES
+    }
+
+    private static Steps program(Kind kind, int connection) {
+        return steps(steps -> {
+            var _ = switch (kind) {
+                case SCANS -> steps.scan(Scan.of(MEMORY).limit(2000)).quiet();
+                case COUNTS -> steps.count(Scan.of(MEMORY));
+                case BULK_WRITES -> many(1000, row -> steps.put(MEMORY, id(numbered(1000 * connection + row)).and("data", new byte[100])).quiet());
+                case DISK_WRITES -> many(100, row -> steps.put(DISK, id(numbered(1000 * connection + row)).and("data", new byte[100])).quiet());
+            };
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void smallCallsWaitForAboutOneOfTheLargeOnes(Kind kind) {
+        load(20_000, (steps, number) -> steps.put(MEMORY, id(numbered(number))).quiet());
+        List<Flooder> flooders = many(CONNECTIONS, number -> new Flooder(kind, number));
+        manager().setNanosPerRow(250);
+        List<Long> waits = new ArrayList<>();
+        for (int millis = 0; millis < MILLIS; millis++) {
+            flooders.forEach(Flooder::sendMore);
+            long start = cluster.world().now();
+            var _ = increment(db, "modest", MEMORY).thenRun(() -> waits.add(cluster.world().now() - start));
+            cluster.runFor(MILLISECOND);
+        }
+        cluster.await("the small calls", () -> waits.size() == MILLIS);
+
+        
+List<Long> sorted = waits.stream().skip(MILLIS / 3).sorted().toList();
+        
+        assertThat(sorted.get(sorted.size() * 99 / 100)).isLessThan(10 * MILLISECOND);
+        assertThat(flooders).allMatch(flooder -> flooder.answered >= 3);
+    }
+
+    private final class Flooder {
+        final RawSession session;
+        final Command.ProgramRef program;
+        int sent;
+        int answered;
+
+        Flooder(Kind kind, int number) {
+            session = RawSession.onWorker(cluster, manager(), number, Access.unchecked("greedy")).attach(100 + number);
+            program = new Command.ProgramRef(0, program(kind, number).toProgram());
+        }
+
+        void sendMore() {
+            assertThat(session.all(Reply.Failed.class)).isEmpty();
+            answered += session.all(Reply.Done.class).size();
+            session.replies.clear();
+            for (; sent < answered + OPEN_CALLS; sent++) {
+                session.send(session.call(60_000, program));
+            }
+        }
+    }
+}
