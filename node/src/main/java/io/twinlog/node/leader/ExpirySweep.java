@@ -1,10 +1,10 @@
 package io.twinlog.node.leader;
-import io.twinlog.transactions.diskrows.StoreReader;
 
 import io.twinlog.node.sessions.OwnCalls;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Table;
+import io.twinlog.transactions.diskrows.StoreReader;
 import io.twinlog.transactions.execute.ExpireRows;
 import io.twinlog.transactions.state.TableRef;
 import java.util.BitSet;
@@ -27,7 +27,7 @@ final class ExpirySweep {
     private static final int MEMORY_IN_FLIGHT = 24;
 
     /** A larger fetch would count as long, and few of its rows would be read at a time. */
-private static final int DISK_ROWS = StoreReader.SHORT_FETCH_ROWS;
+    private static final int DISK_ROWS = StoreReader.SHORT_FETCH_ROWS;
 
     private static final int DELETES_PER_LISTING = 16;
 

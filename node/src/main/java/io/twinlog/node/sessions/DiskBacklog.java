@@ -9,14 +9,15 @@ import java.util.concurrent.TimeUnit;
  */
 final class DiskBacklog {
     private static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long LEAST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long MOST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** A disk that is only slow may need several flushes before the next call has its turn. */
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     // The part of the room for waiting calls that counts as many, when waits are short and when they are long.
     private static final int PART_IF_QUICK = 4;
     private static final int PART_IF_SLOW = 32;
 
-private static final int FEW_CALLS = 8;
+    private static final int FEW_CALLS = 8;
 
     private final MemoryPool.Account waiting;
     private final long roomBytes;
@@ -43,11 +44,13 @@ private static final int FEW_CALLS = 8;
     }
 
     /** Whether the session has no part in a long line of reads, and so is not refused for it. */
-boolean isSmall() { return calls < FEW_CALLS; }
+    boolean isSmall() {
+        return calls < FEW_CALLS;
+    }
 
-boolean isFull(long nowNanos) {
+    boolean isFull(long nowNanos) {
         return calls > 0
                 && waiting.heldBytes() > roomBytes / (lastWaitNanos > LONG_WAIT_NANOS ? PART_IF_SLOW : PART_IF_QUICK)
-                && nowNanos - movedNanos < Math.clamp(2 * lastWaitNanos, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
+                && nowNanos - movedNanos < PATIENCE_NANOS;
     }
 }

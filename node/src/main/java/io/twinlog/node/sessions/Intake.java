@@ -1,5 +1,4 @@
 package io.twinlog.node.sessions;
-import io.twinlog.transactions.admission.BulkLimiter;
 
 import io.twinlog.ports.Access;
 import io.twinlog.ports.Caps;
@@ -17,6 +16,7 @@ import io.twinlog.protocol.wire.EncodedCall;
 import io.twinlog.protocol.wire.EncodedProgram;
 import io.twinlog.protocol.wire.RequestDecoder;
 import io.twinlog.transactions.admission.AdmissionQueue;
+import io.twinlog.transactions.admission.BulkLimiter;
 import io.twinlog.transactions.admission.Credit;
 import io.twinlog.transactions.admission.FairQueue;
 import io.twinlog.transactions.admission.HeapMeter;
@@ -49,7 +49,8 @@ final class Intake {
     private static final long NO_PROGRAM = Long.MIN_VALUE;
 
     final SerialCaller serial = new SerialCaller();
-    Caps caps = Caps.NONE; BulkLimiter.Caller bulk;
+    Caps caps = Caps.NONE;
+    BulkLimiter.Caller bulk;
 
     private final Session session;
     private final Worker worker;
@@ -91,7 +92,8 @@ final class Intake {
         this.session = session;
         this.worker = session.worker;
         this.place = worker.place;
-        this.share = worker.queue.newShare(this); this.bulk = place.bulkLimiter.newCaller("");
+        this.share = worker.queue.newShare(this);
+        this.bulk = place.bulkLimiter.newCaller("");
 
         this.credit = new Credit(place.clock.nowNanos());
         this.programs =
@@ -100,7 +102,8 @@ final class Intake {
 
     /** The caller has authenticated. */
     void identify(Access access) {
-        caps = access.caps(); bulk = place.bulkLimiter.newCaller(access.principal());
+        caps = access.caps();
+        bulk = place.bulkLimiter.newCaller(access.principal());
         share.belongTo(access.principal());
     }
 
@@ -153,7 +156,8 @@ final class Intake {
 
     /** Lets a stalled session try again. Returns whether it was stalled. */
     boolean resume() {
-        boolean was = stalled; if (stalled && !bulk.rests(place.clock.nowNanos())) {
+        boolean was = stalled;
+        if (stalled && !bulk.rests(place.clock.nowNanos())) {
             stalled = false;
             share.join();
         }
@@ -187,14 +191,16 @@ final class Intake {
                 }
                 break;
             }
-            if (!first && bulk.lastWasBulk()) { break; }
-Call call = toTakeAgain().pollFirst();
+            if (!first && bulk.lastWasBulk()) {
+                break;
+            }
+            Call call = toTakeAgain().pollFirst();
             boolean isNew = call == null;
             if (call == null) {
                 ByteSource in = session.inbox.unread();
                 if (in == null) {
                     break;
-                } else if (first && session.diskBacklog.isFull(nowNanos)) {
+                } else if (session.diskBacklog.isFull(nowNanos)) {
                     stall();
                 } else if (EncodedCall.comesNext(in)) {
                     call = read(in);
@@ -203,8 +209,9 @@ Call call = toTakeAgain().pollFirst();
                 }
             }
             if (call != null && !isShed(call, nowNanos)) {
-                call.large |= call.encoded.hasProgram() && programOf(call.encoded) == largeProgram && !call.holdsAPlace();
-if (isNew && !call.mayHaveRun && session.link().hasLookUps()) {
+                call.large |=
+                        call.encoded.hasProgram() && programOf(call.encoded) == largeProgram && !call.holdsAPlace();
+                if (isNew && !call.mayHaveRun && session.link().hasLookUps()) {
                     // This call would overtake those that were sent again before it.
                     putBack(call);
                     stall();
@@ -220,9 +227,7 @@ if (isNew && !call.mayHaveRun && session.link().hasLookUps()) {
         return null;
     }
 
-    
-
-private ArrayDeque<Call> toTakeAgain() {
+    private ArrayDeque<Call> toTakeAgain() {
         return !awaited.isEmpty() ? awaited : !resent.isEmpty() ? resent : returned;
     }
 
@@ -310,7 +315,7 @@ private ArrayDeque<Call> toTakeAgain() {
 
     /** Returns true if the call is ready to run here. Otherwise it has been dealt with, or the session is stalled. */
     private boolean admit(Call call, boolean first, long nowNanos) {
-        if (call.bookedNanos == Call.NOT_BOOKED) { 
+        if (call.bookedNanos == Call.NOT_BOOKED) {
 
             // One that may have run must learn its outcome. It is booked if it has not.
             call.bookedNanos = call.mayHaveRun ? Long.MIN_VALUE : caps.book(nowNanos, call.deadlineNanos);
@@ -320,7 +325,8 @@ private ArrayDeque<Call> toTakeAgain() {
             return false;
         }
         if (call.bookedNanos > nowNanos
-                || (first && (call.binding != null || call.encoded.isRead()) && !worker.runner.hasRoom()) || !mayBegin(call, nowNanos)) {
+                || (first && (call.binding != null || call.encoded.isRead()) && !worker.runner.hasRoom())
+                || !mayBegin(call, nowNanos)) {
             putBack(call);
             stall();
             return false;
@@ -335,11 +341,15 @@ private ArrayDeque<Call> toTakeAgain() {
     }
 
     /** One that has waited for something has paid already. Large ones that queued together would run with no gaps. */
-private boolean mayBegin(Call call, long nowNanos) {
-return call.holdsAPlace() || call.fetched != null || !runsHere(call)
-|| (!(call.large && bulk.isLimited(nowNanos) && session.largeRuns.isWaiting()) && bulk.mayBegin(nowNanos)); }
+    private boolean mayBegin(Call call, long nowNanos) {
+        return call.holdsAPlace()
+                || call.fetched != null
+                || !runsHere(call)
+                || (!(call.large && bulk.isLimited(nowNanos) && session.largeRuns.isWaiting())
+                        && bulk.mayBegin(nowNanos));
+    }
 
-/** A call that may have run is looked up first, and comes here again if it has not. */
+    /** A call that may have run is looked up first, and comes here again if it has not. */
     private boolean findsHeapFull(Call call) {
         return !call.mayHaveRun && place.heap.isNearlyFull();
     }
@@ -515,12 +525,14 @@ return call.holdsAPlace() || call.fetched != null || !runsHere(call)
         }
     }
 
-    void charge(long work) { bulk.onRun(work);
+    void charge(long work) {
+        bulk.onRun(work);
         share.charge(work);
     }
 
     /** Runs after the calls of the session's turn have run. */
-    void endTurn(long nanosPerWork, long nowNanos) { bulk.endTurn(nanosPerWork, nowNanos);
+    void endTurn(long nanosPerWork, long nowNanos) {
+        bulk.endTurn(nanosPerWork, nowNanos);
         if (arrivedNanos != Long.MAX_VALUE) {
             long waitNanos = nowNanos - arrivedNanos;
             arrivedNanos = Long.MAX_VALUE;

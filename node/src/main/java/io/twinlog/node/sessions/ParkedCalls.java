@@ -189,7 +189,9 @@ final class ParkedCalls {
     }
 
     void awaitRows(Call call, List<FetchRequest> missed) {
-        if (call.fetched == null && !call.session.diskBacklog.isSmall() && !place.diskRows.canFetchWithin(call.deadlineNanos - place.clock.nowNanos())) {
+        if (call.fetched == null
+                && !call.session.diskBacklog.isSmall()
+                && !place.diskRows.canFetchWithin(call.deadlineNanos - place.clock.nowNanos())) {
             call.session.intake.refuse(call, DISK_BUSY);
             return;
         }

@@ -59,7 +59,9 @@ public final class Worker {
     private final AtomicInteger viewsToCome = new AtomicInteger();
     private Schema announcedSchema = Schema.EMPTY;
     private long attendAtNanos = Long.MAX_VALUE;
-    private long restUntilNanos; private long batchBeganNanos; private long workBeforeBatch;
+    private long restUntilNanos;
+    private long batchBeganNanos;
+    private long workBeforeBatch;
     private volatile int parkedCount;
 
     public Worker(int number, WorkerGroup place, LoopRequests loopRequests) {
@@ -143,14 +145,18 @@ public final class Worker {
             attend(now);
         }
         parked.poll(now);
-        if (runner.isIdle()) { endTurns(now); fillBatch(now);
+        if (runner.isIdle()) {
+            endTurns(now);
+            fillBatch(now);
         }
         long sleep = 0;
         for (int left = steps; left > 0 && sleep == 0 && !runner.isIdle(); left--) {
             sleep = runner.step();
         }
         // The next pass ends a turn with bulk calls, so that their time includes the sending of answers.
-if (runner.isIdle() && !hasBulkInTurn(now)) { endTurns(now); sleep = queue.isEmpty() ? Long.MAX_VALUE : 0;
+        if (runner.isIdle() && !hasBulkInTurn(now)) {
+            endTurns(now);
+            sleep = queue.isEmpty() ? Long.MAX_VALUE : 0;
         }
         parked.ask();
         sleep = Math.min(sleep, parked.waitNanos(now));
@@ -163,15 +169,25 @@ if (runner.isIdle() && !hasBulkInTurn(now)) { endTurns(now); sleep = queue.isEmp
     }
 
     private boolean hasBulkInTurn(long nowNanos) {
-for (int i = 0; i < inTurn.size(); i++) { if (inTurn.get(i).bulk.mustPayForTurn(nowNanos)) { return true; } }
-return false; }
+        for (int i = 0; i < inTurn.size(); i++) {
+            if (inTurn.get(i).bulk.mustPayForTurn(nowNanos)) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-private void endTurns(long nowNanos) {
-long nanosPerWork = (nowNanos - batchBeganNanos) / Math.max(1, queue.workDone() - workBeforeBatch);
-for (int i = 0; i < inTurn.size(); i++) { inTurn.get(i).endTurn(nanosPerWork, nowNanos); }
-inTurn.clear(); }
+    private void endTurns(long nowNanos) {
+        long nanosPerWork = (nowNanos - batchBeganNanos) / Math.max(1, queue.workDone() - workBeforeBatch);
+        for (int i = 0; i < inTurn.size(); i++) {
+            inTurn.get(i).endTurn(nanosPerWork, nowNanos);
+        }
+        inTurn.clear();
+    }
 
-private void fillBatch(long nowNanos) { batchBeganNanos = nowNanos; workBeforeBatch = queue.workDone();
+    private void fillBatch(long nowNanos) {
+        batchBeganNanos = nowNanos;
+        workBeforeBatch = queue.workDone();
         long bytes = 0;
         while (!queue.isEmpty() && !runner.isFull() && bytes < BATCH_BYTES && inTurn.size() < MOST_TURNS) {
             Intake intake = Objects.requireNonNull(queue.next());

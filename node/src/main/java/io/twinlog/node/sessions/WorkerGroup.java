@@ -1,5 +1,4 @@
 package io.twinlog.node.sessions;
-import io.twinlog.transactions.admission.BulkLimiter;
 
 import io.twinlog.ports.Clock;
 import io.twinlog.ports.HeapGauge;
@@ -7,6 +6,7 @@ import io.twinlog.ports.Threads;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
+import io.twinlog.transactions.admission.BulkLimiter;
 import io.twinlog.transactions.admission.HeapBudget;
 import io.twinlog.transactions.commit.Counters;
 import io.twinlog.transactions.commit.Safepoint;
@@ -22,7 +22,8 @@ public final class WorkerGroup {
     final Safepoint safepoint;
     public final HeapBudget budget;
     public final Programs programs;
-    final DiskRows diskRows; final BulkLimiter bulkLimiter;
+    final DiskRows diskRows;
+    final BulkLimiter bulkLimiter;
     public final Counters counters;
     final SchemaFeed schemaFeed;
     final SchemaFeed plainSchemaFeed;
@@ -44,7 +45,8 @@ public final class WorkerGroup {
             Counters counters) {
         this.clock = clock;
         this.heap = heap;
-        this.threads = threads; this.bulkLimiter = new BulkLimiter(threads.helpers() + 1);
+        this.threads = threads;
+        this.bulkLimiter = new BulkLimiter(threads.helpers() + 1);
         this.safepoint = safepoint;
         this.budget = budget;
         this.programs = new Programs(budget.programs());

@@ -34,7 +34,8 @@ final class Database implements AutoCloseable {
     /** A gap this long is worth a merge of its files. */
     private static final int LONG_GAP = 20_000;
 
-    private static final int CHANGE_BYTES = 32; private static final int KEPT_BATCH_BYTES = 2 << 20;
+    private static final int CHANGE_BYTES = 32;
+    private static final int KEPT_BATCH_BYTES = 2 << 20;
 
     private final Path home;
     private final StoreKind kind;
@@ -47,9 +48,9 @@ final class Database implements AutoCloseable {
     private final @Nullable Reclaimer reclaimer;
 
     /** Writes that fit use this again, since fresh pages cost more than the copy into them. */
-private final org.rocksdb.WriteBatch keptBatch;
+    private final org.rocksdb.WriteBatch keptBatch;
 
-private boolean allSynced;
+    private boolean allSynced;
     private @Nullable RedoLog redo;
 
     /** What the redo log held at the opening, until that has been replayed. */
@@ -66,7 +67,8 @@ private boolean allSynced;
         rocks = writable
                 ? RocksDB.open(options.options(), home.toString())
                 : RocksDB.openReadOnly(options.readOnly(), home.toString());
-        reclaimer = writable && kind == StoreKind.TABLES ? new Reclaimer(rocks) : null; keptBatch = new org.rocksdb.WriteBatch(writable ? KEPT_BATCH_BYTES : 0);
+        reclaimer = writable && kind == StoreKind.TABLES ? new Reclaimer(rocks) : null;
+        keptBatch = new org.rocksdb.WriteBatch(writable ? KEPT_BATCH_BYTES : 0);
     }
 
     static void create(Path folder, StoreKind kind, long memoryBytes) throws IOException {
@@ -167,7 +169,11 @@ private boolean allSynced;
     }
 
     void write(List<WriteBatch> batches, boolean sync) throws IOException {
-        int bytes = encodedBytes(batches); try (org.rocksdb.WriteBatch large = bytes > KEPT_BATCH_BYTES ? new org.rocksdb.WriteBatch(bytes) : null; WriteOptions how = new WriteOptions()) { org.rocksdb.WriteBatch joined = large == null ? keptBatch : large; joined.clear();
+        int bytes = encodedBytes(batches);
+        try (org.rocksdb.WriteBatch large = bytes > KEPT_BATCH_BYTES ? new org.rocksdb.WriteBatch(bytes) : null;
+                WriteOptions how = new WriteOptions()) {
+            org.rocksdb.WriteBatch joined = large == null ? keptBatch : large;
+            joined.clear();
             if (allSynced && kind == StoreKind.LOG) {
                 WriteAheadFile.noteAllSynced(joined, seal);
             }
@@ -365,7 +371,8 @@ private boolean allSynced;
             reclaimer.close();
         }
         snapshots.forEach(this::release);
-        keptBatch.close(); rocks.close();
+        keptBatch.close();
+        rocks.close();
         options.close();
         mark.close();
         if (redo != null) {

@@ -34,8 +34,8 @@ final class RocksOptions implements AutoCloseable {
 
     private static final long MAX_MEMTABLE_BYTES = 64 << 20;
 
-/** Under the size from which the allocator maps fresh pages for a block, and unmaps them after each flush. */
-private static final long MEMTABLE_BLOCK_BYTES = 128 << 10;
+    /** Under the size from which the allocator maps fresh pages for a block, and unmaps them after each flush. */
+    private static final long MEMTABLE_BLOCK_BYTES = 128 << 10;
 
     private final Cache cache;
     private final Filter filter = new BloomFilter(FILTER_BITS_PER_KEY);
@@ -81,7 +81,8 @@ private static final long MEMTABLE_BLOCK_BYTES = 128 << 10;
                 .setCompressionType(
                         kind == StoreKind.TABLES ? CompressionType.LZ4_COMPRESSION : CompressionType.NO_COMPRESSION)
                 .setOptimizeFiltersForHits(true)
-                .setWriteBufferSize(memtableBytes).setArenaBlockSize(MEMTABLE_BLOCK_BYTES)
+                .setWriteBufferSize(memtableBytes)
+                .setArenaBlockSize(MEMTABLE_BLOCK_BYTES)
                 .setMaxWriteBufferNumber(2)
                 .setMaxOpenFiles(mostOpenFiles())
                 .setMaxBackgroundJobs(kind == StoreKind.TABLES ? 4 : 2)

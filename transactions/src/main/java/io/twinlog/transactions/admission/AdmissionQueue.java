@@ -19,9 +19,9 @@ public final class AdmissionQueue {
     private static final int PASSAGES_AVERAGED = 8;
 
     /** Sweeps must delete rows faster than all credentials together write them. */
-private static final int SHARES_OF_OWN_WORK = 4;
+    private static final int SHARES_OF_OWN_WORK = 4;
 
-private static final Use NO_USE = new Use();
+    private static final Use NO_USE = new Use();
 
     private enum State {
         WAITING,
@@ -114,18 +114,24 @@ private static final Use NO_USE = new Use();
 
         private long waitingWeight;
 
-        private String credential = ""; private int shares = 1;
+        private String credential = "";
+        private int shares = 1;
 
         private Caller() {}
 
         /** Call this before it first joins. */
         public void belongTo(String name) {
-            credential = name; shares = name.equals(FairQueue.OWN_WORK) ? SHARES_OF_OWN_WORK : 1;
+            credential = name;
+            shares = name.equals(FairQueue.OWN_WORK) ? SHARES_OF_OWN_WORK : 1;
         }
 
-        public boolean isWaiting() { synchronized (AdmissionQueue.this) { return waitingWeight > 0; } }
+        public boolean isWaiting() {
+            synchronized (AdmissionQueue.this) {
+                return waitingWeight > 0;
+            }
+        }
 
-private void addWaiting(long weight) {
+        private void addWaiting(long weight) {
             int callers = Long.signum(waitingWeight + weight) - Long.signum(waitingWeight);
             waitingWeight += weight;
             AdmissionQueue.this.waitingWeight += weight;

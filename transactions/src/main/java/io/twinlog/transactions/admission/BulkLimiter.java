@@ -23,17 +23,18 @@ public final class BulkLimiter {
     private static final long MOST_NANOS_PER_WORK = 5_000;
 
     private static final long SHARED_FOR_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    
 
     private static final long NOT_BOOKED = Long.MIN_VALUE;
 
-private final int threads;
+    private final int threads;
 
     /** When each credential will have paid for its bulk calls so far. */
     private final Map<String, Long> paidAtNanos = new HashMap<>();
 
     // Who made the last small call, until when that counts, and until when the last one of any other credential does.
-private String lastSmallCaller = ""; private long lastUntilNanos = Long.MIN_VALUE; private long othersUntilNanos = Long.MIN_VALUE;
+    private String lastSmallCaller = "";
+    private long lastUntilNanos = Long.MIN_VALUE;
+    private long othersUntilNanos = Long.MIN_VALUE;
 
     public BulkLimiter(int threads) {
         this.threads = threads;
@@ -44,19 +45,25 @@ private String lastSmallCaller = ""; private long lastUntilNanos = Long.MIN_VALU
     }
 
     private synchronized void noteSmallCall(String credential, long nowNanos) {
-othersUntilNanos = credential.equals(lastSmallCaller) ? othersUntilNanos : lastUntilNanos;
-lastSmallCaller = credential;
-lastUntilNanos = nowNanos + 2 * SHARED_FOR_NANOS; }
+        othersUntilNanos = credential.equals(lastSmallCaller) ? othersUntilNanos : lastUntilNanos;
+        lastSmallCaller = credential;
+        lastUntilNanos = nowNanos + 2 * SHARED_FOR_NANOS;
+    }
 
-private synchronized boolean hasCompany(String credential, long nowNanos) { return nowNanos < (credential.equals(lastSmallCaller) ? othersUntilNanos : lastUntilNanos); }
+    private synchronized boolean hasCompany(String credential, long nowNanos) {
+        return nowNanos < (credential.equals(lastSmallCaller) ? othersUntilNanos : lastUntilNanos);
+    }
 
-/** Returns when the time that is booked begins. */
-private synchronized long book(String credential, long nanos, long nowNanos) { if (!hasCompany(credential, nowNanos)) { return nowNanos; }
+    /** Returns when the time that is booked begins. */
+    private synchronized long book(String credential, long nanos, long nowNanos) {
+        if (!hasCompany(credential, nowNanos)) {
+            return nowNanos;
+        }
         long earliest = nowNanos - BURST_NANOS;
-paidAtNanos.values().removeIf(at -> at < earliest);
-long start = paidAtNanos.getOrDefault(credential, earliest);
-paidAtNanos.put(credential, start + nanos * PARTS / threads);
-return start;
+        paidAtNanos.values().removeIf(at -> at < earliest);
+        long start = paidAtNanos.getOrDefault(credential, earliest);
+        paidAtNanos.put(credential, start + nanos * PARTS / threads);
+        return start;
     }
 
     /** One session's record. Only its worker uses it. */
@@ -66,7 +73,9 @@ return start;
         private boolean hasRun;
         private boolean lastWasBulk;
         private long notedUntilNanos;
-        private long restsUntilNanos = NOT_BOOKED; private long lastNanos; private long prepaidNanos;
+        private long restsUntilNanos = NOT_BOOKED;
+        private long lastNanos;
+        private long prepaidNanos;
 
         private Caller(String credential) {
             this.credential = credential;
@@ -83,30 +92,44 @@ return start;
             return lastWasBulk;
         }
 
-        public boolean mustPayForTurn(long nowNanos) { return bulkWork > 0 && isLimited(nowNanos); }
+        public boolean mustPayForTurn(long nowNanos) {
+            return bulkWork > 0 && isLimited(nowNanos);
+        }
 
         /** @param nanosPerWork in the batch that held the turn */
         public void endTurn(long nanosPerWork, long nowNanos) {
             if (bulkWork > 0) {
                 lastNanos = bulkWork * Math.min(nanosPerWork, MOST_NANOS_PER_WORK);
-if (lastNanos > prepaidNanos) { var _ = book(credential, lastNanos - prepaidNanos, nowNanos - lastNanos); }
-prepaidNanos = Math.max(0, prepaidNanos - lastNanos);
-} else if (hasRun && nowNanos >= notedUntilNanos) { notedUntilNanos = nowNanos + SHARED_FOR_NANOS; noteSmallCall(credential, nowNanos);
+                if (lastNanos > prepaidNanos) {
+                    var _ = book(credential, lastNanos - prepaidNanos, nowNanos - lastNanos);
+                }
+                prepaidNanos = Math.max(0, prepaidNanos - lastNanos);
+            } else if (hasRun && nowNanos >= notedUntilNanos) {
+                notedUntilNanos = nowNanos + SHARED_FOR_NANOS;
+                noteSmallCall(credential, nowNanos);
             }
             bulkWork = 0;
             hasRun = false;
         }
 
         /** A call that follows a bulk call pays ahead for as much, since many can begin before one has ended. */
-public boolean mayBegin(long nowNanos) {
-if (restsUntilNanos == NOT_BOOKED && lastWasBulk) { restsUntilNanos = book(credential, lastNanos, nowNanos); prepaidNanos += lastNanos; }
-if (rests(nowNanos)) { return false; }
-restsUntilNanos = NOT_BOOKED;
-return true; }
+        public boolean mayBegin(long nowNanos) {
+            if (restsUntilNanos == NOT_BOOKED && lastWasBulk) {
+                restsUntilNanos = book(credential, lastNanos, nowNanos);
+                prepaidNanos += lastNanos;
+            }
+            if (rests(nowNanos)) {
+                return false;
+            }
+            restsUntilNanos = NOT_BOOKED;
+            return true;
+        }
 
-public boolean isLimited(long nowNanos) { return hasCompany(credential, nowNanos); }
+        public boolean isLimited(long nowNanos) {
+            return hasCompany(credential, nowNanos);
+        }
 
-public boolean rests(long nowNanos) {
+        public boolean rests(long nowNanos) {
             return nowNanos < restsUntilNanos;
         }
     }

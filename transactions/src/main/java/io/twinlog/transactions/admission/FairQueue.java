@@ -1,13 +1,9 @@
 package io.twinlog.transactions.admission;
 
-import io.twinlog.ports.Clock;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +20,6 @@ public final class FairQueue<T> {
     /** Sweeps and index builds take turns with the credentials under this name, which none can have. */
     public static final String OWN_WORK = "_own";
 
-    
     private final Level<Credential> credentials = new Level<>();
     private final Map<String, Credential> byName = new HashMap<>();
 
@@ -42,8 +37,6 @@ public final class FairQueue<T> {
         return credentials.waiting.isEmpty();
     }
 
-    
-
     /** Takes the next caller out of the line. It joins again if it still has calls when its turn is over. */
     public @Nullable T next() {
         if (isEmpty()) {
@@ -53,7 +46,7 @@ public final class FairQueue<T> {
         Share share = credential.callers.next();
         credential.work += WORK_PER_TURN;
         credential.rejoin();
-        
+
         return share.caller;
     }
 
@@ -106,7 +99,6 @@ public final class FairQueue<T> {
         final String name;
         final Level<Share> callers = new Level<>();
         int shares;
-        
 
         Credential(String name) {
             this.name = name;
@@ -117,8 +109,6 @@ public final class FairQueue<T> {
                 credentials.join(this);
             }
         }
-
-        
     }
 
     /** One caller's record of work. It belongs to the credential with no name until it is given another. */

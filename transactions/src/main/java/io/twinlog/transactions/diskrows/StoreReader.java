@@ -229,7 +229,8 @@ public final class StoreReader implements DiskReader {
     }
 
     /** A sweep or a build reads one page after another, so it would get through only one for each fetch of everybody else's. */
-private void moveToLongLine(Item item) { if (item.fetch.asker.hasBegun() || item.fetch.asker.credential().equals(FairQueue.OWN_WORK)) {
+    private void moveToLongLine(Item item) {
+        if (item.fetch.asker.hasBegun() || item.fetch.asker.credential().equals(FairQueue.OWN_WORK)) {
             longFetches.queue.addFirst(item);
         } else {
             longFetches.add(List.of(item));

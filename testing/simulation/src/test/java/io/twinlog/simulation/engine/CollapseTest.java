@@ -1,8 +1,7 @@
 package io.twinlog.simulation.engine;
-import static io.twinlog.client.TableBuilder.diskTable;
-import io.twinlog.protocol.ColumnType;
 
 import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.Terms.arg;
 import static io.twinlog.client.Terms.value;
 import static io.twinlog.simulation.world.Time.MICROSECOND;
@@ -15,6 +14,7 @@ import io.twinlog.client.Prepared;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
 import io.twinlog.ports.Coverage;
+import io.twinlog.protocol.ColumnType;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,9 +27,13 @@ class CollapseTest extends EngineScenario {
 
     private static final String PAIRS = "pairs";
 
-enum Kind {
+    enum Kind {
         MEMORY_WRITES,
-        DISK_WRITES, MIXED_WRITES, BULK_DISK_WRITES, COLD_READS, SCANS,
+        DISK_WRITES,
+        MIXED_WRITES,
+        BULK_DISK_WRITES,
+        COLD_READS,
+        SCANS,
         READS,
         TRANSACTIONS
     }
@@ -37,9 +41,14 @@ enum Kind {
     private final Prepared memoryWrite = addTo(MEMORY);
     private final Prepared diskWrite = addTo(DISK);
     private final Prepared mixedWrite = addTo(DISK, MEMORY);
-private final Prepared bulkWrite = steps(steps -> many(50, row -> steps.put(PAIRS, with("id", arg(0)).and("number", row)).quiet())).prepare();
-private final Prepared coldRead = steps(steps -> steps.scan(Scan.of(PAIRS).prefix(with("id", arg(0))))).prepare();
-private final Prepared scan =
+    private final Prepared bulkWrite = steps(steps -> many(
+                    50,
+                    row -> steps.put(PAIRS, with("id", arg(0)).and("number", row))
+                            .quiet()))
+            .prepare();
+    private final Prepared coldRead = steps(steps -> steps.scan(Scan.of(PAIRS).prefix(with("id", arg(0)))))
+            .prepare();
+    private final Prepared scan =
             steps(steps -> steps.scan(Scan.of(MEMORY).limit(1000)).quiet()).prepare();
     private List<Twinlog> clients = List.of();
     private Kind kind;
@@ -52,7 +61,11 @@ private final Prepared scan =
     /** Only calls that were made from then on count as failed or slow. */
     private long countedFrom;
 
-    private static Prepared addTo(String... tables) { return steps(steps -> List.of(tables).forEach(table -> steps.add(table, with("id", arg(0)), "count", value(1)).quiet())).prepare();
+    private static Prepared addTo(String... tables) {
+        return steps(steps -> List.of(tables)
+                        .forEach(table -> steps.add(table, with("id", arg(0)), "count", value(1))
+                                .quiet()))
+                .prepare();
     }
 
     @ParameterizedTest
@@ -61,7 +74,13 @@ private final Prepared scan =
         "MEMORY_WRITES,4000",
         "DISK_WRITES,300",
         "DISK_WRITES,4000",
-        "MIXED_WRITES,300","MIXED_WRITES,4000","BULK_DISK_WRITES,300","BULK_DISK_WRITES,4000","COLD_READS,300","COLD_READS,4000","SCANS,300",
+        "MIXED_WRITES,300",
+        "MIXED_WRITES,4000",
+        "BULK_DISK_WRITES,300",
+        "BULK_DISK_WRITES,4000",
+        "COLD_READS,300",
+        "COLD_READS,4000",
+        "SCANS,300",
         "SCANS,4000",
         "READS,300",
         "READS,4000",
@@ -70,9 +89,11 @@ private final Prepared scan =
     })
     void nearlyThePeakIsAnsweredAndAllIsNormalTwoSecondsLater(Kind offered, int timeoutMs) {
         kind = offered;
-if (kind == Kind.BULK_DISK_WRITES || kind == Kind.COLD_READS) {
-create(diskTable(PAIRS).key("id", ColumnType.STRING).key("number", ColumnType.INT64));
-cluster.nodes().forEach(node -> node.tableDisk().setSlowness(kind == Kind.COLD_READS ? 40 * MILLISECOND : 0)); }
+        if (kind == Kind.BULK_DISK_WRITES || kind == Kind.COLD_READS) {
+            create(diskTable(PAIRS).key("id", ColumnType.STRING).key("number", ColumnType.INT64));
+            cluster.nodes()
+                    .forEach(node -> node.tableDisk().setSlowness(kind == Kind.COLD_READS ? 40 * MILLISECOND : 0));
+        }
         load(1000, (steps, number) -> steps.put(MEMORY, row(numbered(number), 0)));
         clients = many(6, _ -> cluster.connect().withTimeout(Duration.ofMillis(timeoutMs)));
         long copies = cluster.world().trace().count(Coverage.MEMORY_COPY_BEGUN);
@@ -90,8 +111,8 @@ cluster.nodes().forEach(node -> node.tableDisk().setSlowness(kind == Kind.COLD_R
         slowestNanos = failed = 0;
         offer(peak / 3, 1);
         cluster.await("the last answers", () -> open == 0);
-        
-assertThat(share).as("the share of the peak").isGreaterThan(0.9);
+
+        assertThat(share).as("the share of the peak").isGreaterThan(0.9);
         assertThat(slowestInOverload).as("the slowest call").isLessThan((timeoutMs + 30) * MILLISECOND);
         assertThat(failed).as("failures afterwards").isZero();
         assertThat(slowestNanos).as("the slowest call afterwards").isLessThan(200 * MILLISECOND);
@@ -153,7 +174,10 @@ assertThat(share).as("the share of the peak").isGreaterThan(0.9);
         CompletableFuture<?> call = switch (kind) {
             case MEMORY_WRITES -> client.runAsync(memoryWrite, Arguments.of(key));
             case DISK_WRITES -> client.runAsync(diskWrite, Arguments.of(key));
-            case MIXED_WRITES -> client.runAsync(mixedWrite, Arguments.of(key)); case BULK_DISK_WRITES -> client.runAsync(bulkWrite, Arguments.of(key)); case COLD_READS -> client.runAsync(coldRead, Arguments.of(key)); case SCANS -> client.runAsync(scan, Arguments.none());
+            case MIXED_WRITES -> client.runAsync(mixedWrite, Arguments.of(key));
+            case BULK_DISK_WRITES -> client.runAsync(bulkWrite, Arguments.of(key));
+            case COLD_READS -> client.runAsync(coldRead, Arguments.of(key));
+            case SCANS -> client.runAsync(scan, Arguments.none());
             case READS -> client.reads().runAsync(scan, Arguments.none());
             case TRANSACTIONS ->
                 client.transactAsync(tx -> tx.getAsync(MEMORY, id(key)).thenApply(_ -> tx.put(MEMORY, row(key, 1))));

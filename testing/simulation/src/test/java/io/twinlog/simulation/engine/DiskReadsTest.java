@@ -134,18 +134,19 @@ class DiskReadsTest extends EngineScenario {
     }
 
     @Test
-void aFewColdReadsAreNotRefusedForAnotherClientsFlood() {
-createGrants(1);
-Twinlog greedy = connectWithoutRetries();
-Twinlog modest = connectWithoutRetries();
-cluster.nodes().forEach(node -> node.tableDisk().setSlowness(400 * MILLISECOND)); var _ = many(1500, user -> greedy.runAsync(steps(steps -> steps.scan(grantsOf(100 + user)))));
-cluster.runFor(400 * MILLISECOND);
-var few = many(5, user -> modest.runAsync(steps(steps -> steps.scan(grantsOf(10 + user)))));
-assertFails(greedy.runAsync(steps(steps -> steps.scan(grantsOf(50)))), ErrorCode.OVERLOADED, "reads");
-await(allOf(few));
-}
+    void aFewColdReadsAreNotRefusedForAnotherClientsFlood() {
+        createGrants(1);
+        Twinlog greedy = connectWithoutRetries();
+        Twinlog modest = connectWithoutRetries();
+        cluster.nodes().forEach(node -> node.tableDisk().setSlowness(400 * MILLISECOND));
+        var _ = many(1500, user -> greedy.runAsync(steps(steps -> steps.scan(grantsOf(100 + user)))));
+        cluster.runFor(400 * MILLISECOND);
+        var few = many(5, user -> modest.runAsync(steps(steps -> steps.scan(grantsOf(10 + user)))));
+        assertFails(greedy.runAsync(steps(steps -> steps.scan(grantsOf(50)))), ErrorCode.OVERLOADED, "reads");
+        await(allOf(few));
+    }
 
-/** Offers 50,000 a second, and counts from the second second on. */
+    /** Offers 50,000 a second, and counts from the second second on. */
     private long coldScansAnsweredInTwoSeconds(Duration timeout, int firstUser) {
         Twinlog caller = connectWithoutRetries().withTimeout(timeout);
         Prepared scan = steps(steps -> steps.scan(Scan.of(GRANTS).prefix(with("user", Terms.arg(0)))))

@@ -1,13 +1,13 @@
 package io.twinlog.simulation.engine;
-import io.twinlog.protocol.Reply;
-import io.twinlog.ports.Access;
 
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
+import io.twinlog.ports.Access;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,8 +31,22 @@ class FloodTest extends EngineScenario {
             var _ = switch (kind) {
                 case SCANS -> steps.scan(Scan.of(MEMORY).limit(2000)).quiet();
                 case COUNTS -> steps.count(Scan.of(MEMORY));
-                case BULK_WRITES -> many(1000, row -> steps.put(MEMORY, id(numbered(1000 * connection + row)).and("data", new byte[100])).quiet());
-                case DISK_WRITES -> many(100, row -> steps.put(DISK, id(numbered(1000 * connection + row)).and("data", new byte[100])).quiet());
+                case BULK_WRITES ->
+                    many(
+                            1000,
+                            row -> steps.put(
+                                            MEMORY,
+                                            id(numbered(1000 * connection + row))
+                                                    .and("data", new byte[100]))
+                                    .quiet());
+                case DISK_WRITES ->
+                    many(
+                            100,
+                            row -> steps.put(
+                                            DISK,
+                                            id(numbered(1000 * connection + row))
+                                                    .and("data", new byte[100]))
+                                    .quiet());
             };
         });
     }
@@ -47,14 +61,14 @@ class FloodTest extends EngineScenario {
         for (int millis = 0; millis < MILLIS; millis++) {
             flooders.forEach(Flooder::sendMore);
             long start = cluster.world().now();
-            var _ = increment(db, "modest", MEMORY).thenRun(() -> waits.add(cluster.world().now() - start));
+            var _ = increment(db, "modest", MEMORY)
+                    .thenRun(() -> waits.add(cluster.world().now() - start));
             cluster.runFor(MILLISECOND);
         }
         cluster.await("the small calls", () -> waits.size() == MILLIS);
 
-        
-List<Long> sorted = waits.stream().skip(MILLIS / 3).sorted().toList();
-        
+        List<Long> sorted = waits.stream().skip(MILLIS / 3).sorted().toList();
+
         assertThat(sorted.get(sorted.size() * 99 / 100)).isLessThan(10 * MILLISECOND);
         assertThat(flooders).allMatch(flooder -> flooder.answered >= 3);
     }
@@ -66,7 +80,8 @@ List<Long> sorted = waits.stream().skip(MILLIS / 3).sorted().toList();
         int answered;
 
         Flooder(Kind kind, int number) {
-            session = RawSession.onWorker(cluster, manager(), number, Access.unchecked("greedy")).attach(100 + number);
+            session = RawSession.onWorker(cluster, manager(), number, Access.unchecked("greedy"))
+                    .attach(100 + number);
             program = new Command.ProgramRef(0, program(kind, number).toProgram());
         }
 

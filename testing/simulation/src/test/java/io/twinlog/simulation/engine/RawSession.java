@@ -1,8 +1,8 @@
 package io.twinlog.simulation.engine;
-import io.twinlog.node.sessions.Worker;
 
 import io.twinlog.client.Steps;
 import io.twinlog.node.sessions.Session;
+import io.twinlog.node.sessions.Worker;
 import io.twinlog.ports.Access;
 import io.twinlog.ports.Outlet;
 import io.twinlog.protocol.ByteSource;
@@ -46,24 +46,30 @@ final class RawSession implements Outlet {
     }
 
     /** It has sent nothing yet, not even a hello. */
-    RawSession(SimulatedCluster cluster, SimulatedNode node, Access access) { this(cluster, node, node.node().workers().getFirst(), access); }
+    RawSession(SimulatedCluster cluster, SimulatedNode node, Access access) {
+        this(cluster, node, node.node().workers().getFirst(), access);
+    }
 
-private RawSession(SimulatedCluster cluster, SimulatedNode node, Worker worker, Access access) { this.cluster = cluster;
+    private RawSession(SimulatedCluster cluster, SimulatedNode node, Worker worker, Access access) {
+        this.cluster = cluster;
         this.task = node.life().task();
         this.session = worker.open(this, (_, _) -> access);
     }
 
     /** Returns once it has been welcomed. The numbers go round the workers. */
-static RawSession onWorker(SimulatedCluster cluster, SimulatedNode node, int number, Access access) {
-List<Worker> workers = node.node().workers();
-RawSession session = new RawSession(cluster, node, workers.get(number % workers.size()), access);
-session.greet(Wire.HIGHEST_VERSION);
-return session;
-}
+    static RawSession onWorker(SimulatedCluster cluster, SimulatedNode node, int number, Access access) {
+        List<Worker> workers = node.node().workers();
+        RawSession session = new RawSession(cluster, node, workers.get(number % workers.size()), access);
+        session.greet(Wire.HIGHEST_VERSION);
+        return session;
+    }
 
-private void greet(int version) { send(new Request.Hello(1, version, 0, "")); cluster.await("a welcome", () -> !replies.isEmpty()); }
+    private void greet(int version) {
+        send(new Request.Hello(1, version, 0, ""));
+        cluster.await("a welcome", () -> !replies.isEmpty());
+    }
 
-RawSession attach(long clientId) {
+    RawSession attach(long clientId) {
         send(new Request.Attach(clientId, 1));
         cluster.await("an attach", () -> !all(Reply.Attached.class).isEmpty());
         return this;
