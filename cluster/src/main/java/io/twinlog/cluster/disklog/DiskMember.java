@@ -124,7 +124,7 @@ public final class DiskMember {
         RaftLog entries = group.raft.log();
         int batchBytes = context.settings.sizes().appendBytes();
         if (mayApply() && !isGathering()) {
-            gatheringUntil = context.now() + context.intervals.urgent();
+            gatheringUntil = context.now() + context.intervals.heartbeat();
             boolean flush = tables.flushDue();
             tables.apply(entries.entriesAfter(applied(), entries.commitIndex(), batchBytes), flush, written -> {
                 if (flush) {

@@ -17,7 +17,6 @@ final class LoopStallMonitor {
     private long lastAbsence;
     private long lastAbsenceEndedAt = Peer.NEVER;
     private long nextMoment;
-    private long lateAt = Peer.NEVER;
 
     LoopStallMonitor(Intervals intervals, RandomGenerator random) {
         this.intervals = intervals;
@@ -37,7 +36,6 @@ final class LoopStallMonitor {
                 nextMoment <= now;
                 nextMoment += random.nextLong(intervals.sluggish(), 3 * intervals.sluggish())) {
             lateness.add(now, now - nextMoment);
-            lateAt = now - nextMoment > intervals.sluggish() ? now : lateAt;
         }
         long absence = now - polledAt > intervals.glance() * 3 / 2 ? now - polledAt : 0;
         if (absence > 0) {
@@ -52,11 +50,6 @@ final class LoopStallMonitor {
 
     long nextDeadline(long now) {
         return Math.min(nextMoment, now + intervals.glance());
-    }
-
-    /** When the loop was last sluggish. */
-    long lateAt() {
-        return lateAt;
     }
 
     /** The longest that a message which is read now can have waited. It may have come before the last poll. */

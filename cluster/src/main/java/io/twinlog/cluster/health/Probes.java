@@ -34,6 +34,7 @@ public final class Probes {
     private long examinedUntil = Peer.NEVER;
     private long examinedSince;
     private long slowAt = Peer.NEVER;
+    private long delayedAt = Peer.NEVER;
     private long largeSentAt = Peer.NEVER;
     private long dueAt = Long.MAX_VALUE;
 
@@ -63,7 +64,17 @@ public final class Probes {
 
     /** When a probe or this node's loop was last slow enough to deserve a closer look. */
     long slowAt() {
-        return Math.max(slowAt, loop.lateAt());
+        return slowAt;
+    }
+
+    /** A healthy machine pauses now and then, so a short delay counts only if another ended shortly before it began. */
+    private void noteDelay(long nanos, long now) {
+        if (nanos >= intervals.heartbeat()) {
+            slowAt = now;
+        } else if (nanos > intervals.sluggish() && delayedAt <= now - nanos) {
+            slowAt = now - delayedAt < intervals.silence() ? now : slowAt;
+            delayedAt = now;
+        }
     }
 
     /** Begins an examination, or makes it last a little longer. */
@@ -89,6 +100,7 @@ public final class Probes {
         } else {
             long absence = loop.poll(now);
             if (absence > 0) {
+                noteDelay(absence, now);
                 peers.seated().forEach(peer -> peer.path.onLoopAway(absence));
             }
         }
@@ -101,7 +113,7 @@ public final class Probes {
 
     void sendRound(Probe probe) {
         long now = probe.sentAt();
-        slowAt = now - dueAt > intervals.sluggish() ? now : slowAt;
+        noteDelay(now - dueAt, now);
         boolean large = now - largeSentAt >= intervals.calm();
         for (Peer peer : peers.present()) {
             peer.path.onSent(now);
@@ -185,9 +197,8 @@ public final class Probes {
     public void onReply(String from, ProbeReply reply) {
         long now = context.now();
         ProbedPath path = peers.get(from).path;
-        if (path.take(reply, reply.timed() && examining(), awayNanos(), now)
-                && now - reply.sentAt() > intervals.sluggish()) {
-            slowAt = now;
+        if (path.take(reply, reply.timed() && examining(), awayNanos(), now)) {
+            noteDelay(now - reply.sentAt(), now);
         }
     }
 

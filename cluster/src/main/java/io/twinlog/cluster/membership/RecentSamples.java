@@ -1,6 +1,7 @@
 package io.twinlog.cluster.membership;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The latest measurements of one duration or rate, oldest first. */
@@ -28,7 +29,7 @@ public final class RecentSamples {
     }
 
     public long count(long from) {
-        return timings.stream().filter(timing -> timing.at() >= from).count();
+        return timings.size() - firstFrom(from);
     }
 
     /** What a third of the measurements in that time reached, so one pause does not show. Zero if there are none. */
@@ -41,19 +42,26 @@ public final class RecentSamples {
         return third(1, from, until);
     }
 
+    /** The index of the first measurement that is no older. Most questions are about the last few. */
+    private int firstFrom(long from) {
+        int first = timings.size();
+        while (first > 0 && timings.get(first - 1).at() >= from) {
+            first--;
+        }
+        return first;
+    }
+
     private long third(int which, long from, long until) {
-        long[] sorted = timings.stream()
-                .filter(timing -> timing.at() >= from && timing.at() < until)
-                .mapToLong(Timing::nanos)
-                .sorted()
-                .toArray();
+        int first = firstFrom(from);
+        long[] sorted = new long[firstFrom(until) - first];
+        Arrays.setAll(sorted, i -> timings.get(first + i).nanos());
+        Arrays.sort(sorted);
         return sorted.length == 0 ? 0 : sorted[sorted.length * which / 3];
     }
 
     /** When each run of measurements began that exceed the quickest by the margin. One lost packet makes one run. */
     public List<Long> stalls(long from, long marginNanos) {
-        List<Timing> recent =
-                timings.stream().filter(timing -> timing.at() >= from).toList();
+        List<Timing> recent = timings.subList(firstFrom(from), timings.size());
         long quickest = recent.stream().mapToLong(Timing::nanos).min().orElse(0);
         List<Long> starts = new ArrayList<>();
         boolean stalled = false;

@@ -114,7 +114,7 @@ class SickMachineTest {
 
     private static List<String> placeInHealthCheck() {
         return StackWalker.getInstance()
-                .walk(frames -> frames.filter(frame -> frame.getClassName().endsWith(".Checkup"))
+                .walk(frames -> frames.filter(frame -> frame.getClassName().endsWith(".SlowLeaderDetector"))
                         .map(Object::toString)
                         .toList());
     }

@@ -15,8 +15,11 @@ import java.util.concurrent.TimeUnit;
  * and the more appliers a round has. The state moves only from the end of one round to the end of the next.
  */
 public final class ApplyBacklog {
-    /** While nobody waits for them, entries wait this long for others, since cache misses overlap only within a round. */
-    private static final long GATHERING_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    /**
+     * While nobody waits for them, rounds begin this far apart, since cache misses overlap only within a round. It is less
+     * than a beat, so that each beat is applied as it arrives, and the loop need not wake again.
+     */
+    private static final long BETWEEN_ROUNDS_NANOS = TimeUnit.MICROSECONDS.toNanos(1500);
     /** With an older entry, or more rounds, the loop waits for the appliers. A failover has to wait for both. */
     private static final long MOST_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -45,6 +48,8 @@ public final class ApplyBacklog {
 
     /** Whether the first round has been given to the appliers. */
     private boolean started;
+
+    private long nextRoundAtNanos = Long.MIN_VALUE;
     /** Whether a round has ended in this pass. Then the next waits for another, so that readers get their turn. */
     private boolean readersGoNext;
     /** The position after the last entry of the last round, if there is one. */
@@ -186,7 +191,7 @@ public final class ApplyBacklog {
         } else if (first.hasCopiedRows) {
             return Long.MAX_VALUE;
         }
-        return Math.max(0, first.sinceNanos + (started ? MOST_LAG_NANOS : GATHERING_NANOS) - nowNanos);
+        return Math.max(nowNanos, started ? first.sinceNanos + MOST_LAG_NANOS : nextRoundAtNanos) - nowNanos;
     }
 
     /** Must come before the workers resume: whoever stopped them last may have waited for the appliers, and left their round unended. */
@@ -205,6 +210,7 @@ public final class ApplyBacklog {
 
     private void startFirst() {
         ApplyRound first = rounds.getFirst();
+        nextRoundAtNanos = clock.nowNanos() + BETWEEN_ROUNDS_NANOS;
         long work = first.work() / largeEntryBytes;
         appliers.start(
                 safepoint.stopWorkers(), first.images, work == 0 ? 0 : Math.toIntExact(1 + work / WORK_PER_HELPER));

@@ -24,6 +24,7 @@ public final class Task implements Clock {
     private long longestWakeUp = 50 * Time.MICROSECOND;
     private long busyUntil;
     private long spentNanos;
+    private long passes;
     private long nanosPerArrival;
     private long nextPass = NEVER;
     private long nextAlarm = NEVER;
@@ -84,6 +85,11 @@ public final class Task implements Clock {
     @Override
     public long workNanos() {
         return spentNanos;
+    }
+
+    /** How often its loop has woken. */
+    public long passes() {
+        return passes;
     }
 
     private long freeAt() {
@@ -162,6 +168,7 @@ public final class Task implements Clock {
             wake();
             return;
         }
+        passes++;
         spend(arrivals * nanosPerArrival);
         world.trace().stamp(world.now(), host.name());
         for (int i = 0; i < arrivals && alive; i++) {

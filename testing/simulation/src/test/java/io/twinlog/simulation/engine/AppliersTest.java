@@ -6,6 +6,7 @@ import io.twinlog.cluster.MemoryMachine.CopyPart;
 import io.twinlog.node.replica.Engine;
 import io.twinlog.protocol.HistoryId;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.simulation.world.Time;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -59,8 +60,9 @@ class AppliersTest extends EngineScenario {
         List<SimulatedNode> followers = cluster.nodesExcept(List.of(manager()));
         var _ = db.runAsync(steps(steps ->
                 many(ROWS, number -> steps.put(MEMORY, id(numbered(number)).and("data", new byte[600])))));
-        cluster.await(
-                "a follower has some of the rows", () -> followers.stream().anyMatch(AppliersTest::hasSome));
+        assertThat(cluster.world().runUntil(() -> followers.stream().anyMatch(AppliersTest::hasSome), Time.SECOND))
+                .as("a follower has some of the rows")
+                .isTrue();
         SimulatedNode follower =
                 followers.stream().filter(AppliersTest::hasSome).findFirst().orElseThrow();
         positionBefore = status(follower).applied().position();

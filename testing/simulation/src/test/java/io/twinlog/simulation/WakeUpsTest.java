@@ -1,0 +1,93 @@
+package io.twinlog.simulation;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Steps;
+import io.twinlog.client.TableBuilder;
+import io.twinlog.client.Twinlog;
+import io.twinlog.cluster.ClusterSettings.Sizes;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.node.leader.EngineSettings;
+import io.twinlog.protocol.ColumnType;
+import io.twinlog.simulation.world.World;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** At a light load most of a follower's cost is waking up, so it should wake for little but the beats of the two logs. */
+class WakeUpsTest {
+    private final SimulatedCluster cluster = SimulatedCluster.start(
+            Long.getLong("seed", 1),
+            9,
+            node -> new NodeSettings(node.with(Sizes.DEFAULT.withWindowBytes(16 << 20)), EngineSettings.DEFAULT));
+    private final World world = cluster.world();
+    private final List<Twinlog> brokers =
+            Stream.generate(cluster::connect).limit(9).toList();
+    private long keys;
+    private long answers;
+
+    @BeforeEach
+    void startTheLoad() {
+        cluster.setDisks(MILLISECOND, 1 << 20);
+        for (TableBuilder table : List.of(TableBuilder.memoryTable("memory"), TableBuilder.diskTable("disk"))) {
+            cluster.await(brokers.getFirst()
+                    .tables()
+                    .createAsync(table.key("id", ColumnType.INT64)
+                            .column("filler", ColumnType.BYTES)
+                            .build()));
+        }
+        cluster.runFor(5 * SECOND);
+        arrive(8_000, "memory");
+        arrive(300, "disk");
+        cluster.runFor(SECOND);
+    }
+
+    @AfterEach
+    void stop() {
+        try (cluster) {
+            assertThat(answers).isGreaterThan(keys - 100);
+        }
+    }
+
+    @Test
+    void aFollowerAppliesEntriesWhileItIsAwakeAnyway() {
+        assertThat(wakeUpsOfAFollowerInASecond()).isLessThan(950);
+    }
+
+    @Test
+    void oneShortPauseOfTheLeaderStartsNoExamination() {
+        for (int pause = 0; pause < 4; pause++) {
+            SimulatedNode leader = cluster.awaitLeader();
+            leader.pause();
+            cluster.runFor(70 * MILLISECOND);
+            leader.resume();
+            assertThat(wakeUpsOfAFollowerInASecond()).isLessThan(950);
+        }
+    }
+
+    private long wakeUpsOfAFollowerInASecond() {
+        long before = wakeUpsOfFollowers();
+        cluster.runFor(SECOND);
+        return (wakeUpsOfFollowers() - before) / 8;
+    }
+
+    private long wakeUpsOfFollowers() {
+        return cluster.nodesExcept(List.of(cluster.awaitLeader())).stream()
+                .mapToLong(node -> node.life().task().passes())
+                .sum();
+    }
+
+    private void arrive(int perSecond, String table) {
+        world.after((long) (world.dice().nextExponential() * SECOND / perSecond), () -> {
+            Steps steps = new Steps();
+            steps.put(table, with("id", ++keys).and("filler", new byte[200])).quiet();
+            var _ = world.dice().pick(brokers).runAsync(steps).thenRun(() -> answers++);
+            arrive(perSecond, table);
+        });
+    }
+}
