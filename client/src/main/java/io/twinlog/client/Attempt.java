@@ -3,7 +3,6 @@ package io.twinlog.client;
 import io.twinlog.client.internal.Call;
 import io.twinlog.client.internal.OpenTransactions;
 import io.twinlog.client.internal.Statement;
-import io.twinlog.client.internal.Timing;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Command.Ending;
 import io.twinlog.protocol.ErrorCode;
@@ -39,7 +38,9 @@ final class Attempt {
     /** With more, a second attempt without locks would probably fail its checks too. */
     private static final int FEW_PIECES = 16;
 
-    private static final long LONG_WAIT_NANOS = 50 * Timing.MS;
+    /** A second attempt of so few trips may read from the lock manager, though each then takes a round of the log. */
+    private static final int FEW_TRIPS = 2;
+
     private static final byte[] NO_RESULTS = {};
 
     private final Calls calls;
@@ -60,7 +61,11 @@ final class Attempt {
     private int steps;
     private long bytes;
     private boolean hasRead;
-    private boolean hasAskedNode;
+    private int tripCount;
+
+    /** A follower's current read adds two entries to the log, where the lock manager's shares one with other calls. */
+    private boolean readsFromManager;
+
     private boolean hasReadThatCanFail;
     private volatile boolean wantsLocks;
     private @Nullable LockedTrips locked;
@@ -98,6 +103,7 @@ final class Attempt {
         following.turn = turn;
         following.contended = contended;
         following.isLong = isLong;
+        following.readsFromManager = next == Mode.CURRENT && tripCount <= FEW_TRIPS && hasManyCallers();
         return following;
     }
 
@@ -148,6 +154,9 @@ final class Attempt {
 
     /** @param writeCount how many of the piece's steps are quiet writes that come before its read */
     CompletableFuture<Result> read(Piece piece, int writeCount) {
+        if (mode == Mode.LOCKED) {
+            return readUnderLocks(piece);
+        }
         List<Step> writes = piece.steps().subList(0, writeCount);
         List<Step> reads = piece.steps().subList(writeCount, piece.steps().size());
         if (!isFree(piece)
@@ -170,11 +179,13 @@ final class Attempt {
         }
         // A client's only caller starts with a current read, since it has probably just written.
         // That read costs a round of the log, and makes the node catch up, so later ones can be stale.
-        boolean stale = hasAskedNode
-                || (mode == Mode.STALE
-                        && client.concurrency.hasManyCallers(client.transactions.count(), client.timing.now()));
-        hasAskedNode = true;
+        boolean stale = !readsFromManager && (tripCount > 0 || (mode == Mode.STALE && hasManyCallers()));
+        tripCount++;
         return new UnlockedRead(piece, writes, read, stale).send(new ReadAhead.Trip(read, table -> true));
+    }
+
+    private boolean hasManyCallers() {
+        return client.concurrency.hasManyCallers(client.transactions.count(), client.timing.now());
     }
 
     private @Nullable Result takeReadAhead(Piece next) {
@@ -199,7 +210,9 @@ final class Attempt {
 
         CompletableFuture<Result> send(ReadAhead.Trip trip) {
             Piece sent = trip.toSend();
-            Command command = new Command.Read(sent.statement().inline(), sent.arguments(), stale);
+            Command command = readsFromManager
+                    ? new Command.Run(sent.statement().inline(), sent.arguments())
+                    : new Command.Read(sent.statement().inline(), sent.arguments(), stale);
             client.transactions.onTripBegun(ticket);
             calls.readForCheck(
                     command, sent.statement(), trip.readsAhead() ? halfOfTheTime() : terms, (result, error) -> {
@@ -254,34 +267,52 @@ final class Attempt {
     private CompletableFuture<Result> awaitTurn(int row, List<Step> writes, Piece read) {
         long askedAt = client.timing.now();
         turn = client.rowTurns.ask(row, terms);
-        return turn.begun.thenCompose(begun -> hasRead && client.timing.now() - askedAt > LONG_WAIT_NANOS
+        return turn.begun.thenCompose(begun -> hasRead && client.timing.now() - askedAt > TurnLine.LONG_WAIT_NANOS
                 ? runAgain(mode, 0, "it waited long for a row")
                 : readHotRow(writes, read));
     }
 
     /**
      * Locks this read alone, so that those who want the row queue for it while they hold nothing else. They queue in the order
-     * of arrival: by their first age, a late one would wound the holder.
+     * of arrival: by their first age, a late one would wound the holder. In a slow line the earlier reads are checked as the lock
+     * is granted, so that an attempt which can no longer commit does not take up the row's time.
      */
     private CompletableFuture<Result> readHotRow(List<Step> writes, Piece read) {
         ReadAhead.Trip trip = new ReadAhead.Trip(read, this::isInMemory);
-        return trips(client.steadyMicros())
-                .send(Ending.CONTINUE, trip.toSend())
-                .exceptionallyCompose(thrown -> {
-                    Throwable error = TwinlogException.unwrap(thrown);
-                    if (trip.readsAhead()
-                            && error instanceof TwinlogException failure
-                            && mayComeFromReadingAhead(failure)) {
-                        trip.onFailure();
-                        return runAgain(Mode.LOCKED, failure.epoch(), failure.getMessage());
-                    }
-                    return judge(error);
-                })
+        boolean checks = Objects.requireNonNull(turn).inSlowLine && heldWrites.isEmpty();
+        Piece sent = checks ? client.pieces.chain(unchecked, trip.toSend()) : trip.toSend();
+        return unlessReadAheadFailed(trip, trips(client.steadyMicros()).send(Ending.CONTINUE, sent))
+                .exceptionallyCompose(error -> judge(TwinlogException.unwrap(error)))
                 .thenApply(result -> onAnswer(trip, writes, read, result));
     }
 
+    /** What is read ahead is locked too, so it holds until the attempt writes or loses its locks. */
+    private CompletableFuture<Result> readUnderLocks(Piece read) {
+        Result ahead = takeReadAhead(read);
+        if (ahead != null) {
+            return answered(ahead);
+        }
+        ReadAhead.Trip trip = new ReadAhead.Trip(read, this::isInMemory);
+        return unlessReadAheadFailed(trip, underLocks(Ending.CONTINUE, trip.toSend()))
+                .thenApply(result -> {
+                    lastTrip = trip;
+                    return trip.onAnswer(result, client.timing.now());
+                });
+    }
+
+    private CompletableFuture<Result> unlessReadAheadFailed(ReadAhead.Trip trip, CompletableFuture<Result> answer) {
+        return answer.exceptionallyCompose(thrown -> {
+            Throwable error = TwinlogException.unwrap(thrown);
+            if (trip.readsAhead() && error instanceof TwinlogException failure && mayComeFromReadingAhead(failure)) {
+                trip.onFailure();
+                return runAgain(Mode.LOCKED, failure.epoch(), failure.getMessage());
+            }
+            return CompletableFuture.failedFuture(error);
+        });
+    }
+
     private boolean mayComeFromReadingAhead(TwinlogException error) {
-        return error.code() != ErrorCode.CONFLICT && !isOutOfTimeOrRoom(error);
+        return error.code() != ErrorCode.CONFLICT && !isOutOfTimeOrRoom(error) && !client.core.isClosed();
     }
 
     private boolean isInMemory(String table) {
@@ -417,6 +448,7 @@ final class Attempt {
 
     private CompletableFuture<Result> underLocks(Ending ending, Piece piece) {
         wantsLocks = true;
+        lastTrip = null;
         next = locked == null || ending == Ending.CONTINUE ? Mode.LOCKED : next;
         lockedSteps += piece.steps().size();
         isLong |= !staysShortWith(piece);

@@ -11,7 +11,7 @@ import java.util.Map;
  * cost. There they would be refused and run again, and that load would slow the row's holder further.
  */
 final class RowTurns {
-    /** Enough that the next is always at the lock manager when the row is released. */
+    /** Enough that the next is always at the lock manager when the row is released. In a slow line, other clients see to that. */
     private static final int AT_ONCE = 4;
 
     /** One transaction's turn at one row, which lasts through all its attempts. */
@@ -58,7 +58,7 @@ final class RowTurns {
     }
 
     private void advance(int row, TurnLine line) {
-        if (line.advance(AT_ONCE)) {
+        if (line.advance(line.isSlow() ? 1 : AT_ONCE)) {
             client.hotRows.add(row, client.timing);
             tickSoon();
         }

@@ -13,12 +13,17 @@ final class TurnLine {
     /** How often a line with waiters must be advanced, though no turn ends. */
     static final long TICK_NANOS = 25 * Timing.MS;
 
+    static final long LONG_WAIT_NANOS = 50 * Timing.MS;
+
     /** Those whose turn it is have lost their locks by then, however long their functions take to end. */
     private static final long STUCK_NANOS = Limits.TRANSACTION_IDLE_MS * Timing.MS;
 
     static class Turn {
         /** Completes on the event thread, or fails if the turn would come too late. */
         final CompletableFuture<Boolean> begun;
+
+        /** Whether its line was {@linkplain #isSlow slow} when it began. */
+        boolean inSlowLine;
 
         private final Call.Terms terms;
         private long beganAt = -1;
@@ -42,6 +47,11 @@ final class TurnLine {
     /** How many turns have begun and not ended. */
     int open() {
         return open;
+    }
+
+    /** Whether the last turn took so long that what its transaction had read before was probably out of date. */
+    boolean isSlow() {
+        return lastTurnNanos > LONG_WAIT_NANOS;
     }
 
     void add(Turn turn) {
@@ -70,6 +80,7 @@ final class TurnLine {
                 open++;
                 movedAt = now;
                 first.beganAt = now;
+                first.inSlowLine = isSlow();
                 waiting.remove().begun.complete(true);
             } else {
                 return true;

@@ -92,8 +92,7 @@ final class Answers implements Batch.Holder {
     }
 
     private void add(Call call, @Nullable Failure failure) {
-        // A part of an interactive transaction holds locks until its client has had the answer and come back.
-        if (call.session.intake.serial.onCall(batch.openedNanos()) || call.isPart()) {
+        if (call.session.intake.serial.onCall(batch.openedNanos())) {
             batch.markUrgent();
         }
         sessions[count] = call.session;

@@ -65,7 +65,13 @@ final class LockingRuns {
         if (!goesOn) {
             return true;
         } else if (call.encoded.ending() == Command.Ending.CONTINUE) {
-            Objects.requireNonNull(call.transaction).awaitNextPart(nowNanos);
+            LockingTransaction transaction = Objects.requireNonNull(call.transaction);
+            // Its locks stay until its client has had the answer and come back. One beat is harmless if nobody wants
+            // them.
+            if (call.encoded.isLaterPart() || transaction.owner.isInAQueue()) {
+                answers.batch.markUrgent();
+            }
+            transaction.awaitNextPart(nowNanos);
             answers.addDone(call, false, result);
             return true;
         }

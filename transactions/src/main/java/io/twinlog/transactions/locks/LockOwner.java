@@ -97,6 +97,11 @@ public final class LockOwner {
         table.countWaiters(waiters.size());
     }
 
+    /** Whether it had to wait for its locks, or others wait for them. Only its own thread may ask. */
+    public synchronized boolean isInAQueue() {
+        return nanosPerWaiter > 0 || !waiters.isEmpty();
+    }
+
     public synchronized int waiterCount() {
         return waiters.stream().mapToInt(calls -> calls.count).sum();
     }

@@ -175,8 +175,10 @@ class ReadAheadTest extends EngineScenario {
 
     private long followersThatServe(List<Twinlog> clients, int each) {
         List<SimulatedNode> followers = cluster.nodesExcept(List.of(manager()));
-        List<Long> before = followers.stream().map(node -> status(node).totals().reads()).toList();
-        clients.forEach(client -> await(allOf(many(each, _ -> client.transactAsync(tx -> tx.getAsync(MEMORY, id("a")))))));
+        List<Long> before =
+                followers.stream().map(node -> status(node).totals().reads()).toList();
+        clients.forEach(client ->
+                await(allOf(many(each, _ -> client.transactAsync(tx -> tx.getAsync(MEMORY, id("a")))))));
         return followers.stream()
                 .filter(node -> status(node).totals().reads() >= before.get(followers.indexOf(node)) + 10)
                 .count();
