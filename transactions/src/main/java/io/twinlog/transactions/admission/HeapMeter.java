@@ -40,7 +40,8 @@ public final class HeapMeter {
     /** Returns all that the thread has allocated, and looks at the heap if that is due. */
     public long read() {
         lastReading = gauge.allocatedBytes();
-        if (lastReading - readingAtLook >= LOOK_BYTES) {
+        // The count is each thread's own, so it may fall when the worker changes threads.
+        if (Math.abs(lastReading - readingAtLook) >= LOOK_BYTES) {
             readingAtLook = lastReading;
             nearlyFull = gauge.isNearlyFull();
             if (nearlyFull) {
