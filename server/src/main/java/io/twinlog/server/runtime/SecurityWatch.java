@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -82,12 +83,11 @@ final class SecurityWatch implements AutoCloseable {
     private void look(Hooks node) {
         boolean renewed = reload();
         node.onRootHashes.accept(rootHashes());
-        if (renewed
-                || seconds % SECONDS_BETWEEN_PROBES == 0
-                || !status().troubleBySeat().isEmpty()) {
+        boolean urgent = renewed || seconds == 0 || !status().troubleBySeat().isEmpty();
+        if (urgent || seconds % SECONDS_BETWEEN_PROBES == 0) {
             var _ = node.handle
                     .onLoop(running -> running.cluster().status())
-                    .thenAcceptAsync(cluster -> probe(cluster, node), thread);
+                    .thenAcceptAsync(cluster -> probe(cluster, node, urgent), thread);
         }
         if (tls != null
                 && seconds % SECONDS_BETWEEN_WARNINGS == 0
@@ -133,7 +133,7 @@ final class SecurityWatch implements AutoCloseable {
                 : Objects.requireNonNullElse(error.getMessage(), error.toString());
     }
 
-    private void probe(ClusterStatus cluster, Hooks node) {
+    private void probe(ClusterStatus cluster, Hooks node, boolean urgent) {
         Map<String, String> addresses = new TreeMap<>();
         cluster.seats().forEach(seat -> addresses.put(seat.name(), seat.address()));
         if (addresses.isEmpty()) {
@@ -148,8 +148,16 @@ final class SecurityWatch implements AutoCloseable {
         }
         findings.keySet().retainAll(addresses.keySet());
         addresses.forEach((seat, address) -> {
-            var _ = node.probe.apply(address).thenAccept(finding -> note(seat, address, finding));
+            var _ = thread.schedule(
+                    () -> node.probe.apply(address).thenAccept(finding -> note(seat, address, finding)),
+                    urgent || tls == null ? 0 : offsetMillis(cluster.node(), seat),
+                    TimeUnit.MILLISECONDS);
         });
+    }
+
+    /** Each pair of nodes has its own moment in the period. All of a node's handshakes at once would hold up its calls. */
+    private static int offsetMillis(String self, String seat) {
+        return new SplittableRandom(Objects.hash(self, seat)).nextInt(1000 * SECONDS_BETWEEN_PROBES);
     }
 
     private void note(String seat, String address, Finding finding) {
