@@ -32,6 +32,10 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
     private final List<ByteBuf> early = new ArrayList<>(1);
 
     private @Nullable Session session;
+    private boolean closing;
+
+    /** What the session has written, and the socket has not yet been given. */
+    private long deferredBytes;
 
     ClientChannel(Channel channel, WorkerSlot post) {
         this.channel = channel;
@@ -74,8 +78,10 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
     }
 
     private void deliver(Session to, ByteBuf bytes) {
-        post.onRead();
-        post.thread().guard(() -> to.receive(bytes.nioBuffer()));
+        // A closing socket stays behind when its worker moves on.
+        if (!closing) {
+            post.deliver(() -> to.receive(bytes.nioBuffer()));
+        }
         bytes.release();
     }
 
@@ -88,19 +94,23 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
     public void write(byte[] bytes, int offset, int length) {
         for (int done = 0; done < length; done += CHUNK_BYTES) {
             int part = Math.min(CHUNK_BYTES, length - done);
-            var _ = channel.write(
-                    channel.alloc().ioBuffer(part).writeBytes(bytes, offset + done, part), channel.voidPromise());
+            ByteBuf copy = channel.alloc().ioBuffer(part).writeBytes(bytes, offset + done, part);
+            deferredBytes += part;
+            post.onSockets(() -> {
+                deferredBytes -= part;
+                var _ = channel.write(copy, channel.voidPromise());
+            });
         }
     }
 
     @Override
     public void flush() {
-        channel.flush();
+        post.onSockets(channel::flush);
     }
 
     @Override
     public long unsentBytes() {
-        return channel.isActive() ? Math.max(0, Integer.MAX_VALUE - channel.bytesBeforeUnwritable()) : 0;
+        return channel.isActive() ? deferredBytes + Math.max(0, Integer.MAX_VALUE - channel.bytesBeforeUnwritable()) : 0;
     }
 
     @Override
@@ -110,16 +120,21 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
 
     @Override
     public void setReading(boolean reading) {
-        channel.config().setAutoRead(reading);
+        post.onSockets(() -> channel.config().setAutoRead(reading));
     }
 
     @Override
     public void onMalformed(MalformedException problem) {
-        channel.pipeline().fireExceptionCaught(problem);
+        post.onSockets(() -> channel.pipeline().fireExceptionCaught(problem));
     }
 
     @Override
     public void close(boolean gently) {
+        post.onSockets(() -> closeNow(gently));
+    }
+
+    private void closeNow(boolean gently) {
+        closing = true;
         post.forget(channel);
         channel.flush();
         // A closed session is charged nothing, so only a little may wait for a client that is slow to read it.

@@ -5,19 +5,22 @@ import io.netty.util.concurrent.Promise;
 import io.netty.util.concurrent.PromiseCombiner;
 import io.twinlog.node.sessions.Worker;
 import io.twinlog.storage.offheap.Memory;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A worker with its sockets and its tasks. They are all on one thread at a time, and move to another together, so the
- * worker itself never knows of more than one.
+ * A worker with its sockets and its tasks. They belong to one thread at a time, and move to another together. While that
+ * thread is busy, an idle one may steal a batch of the worker's calls. A lock keeps the two apart.
  */
 final class WorkerSlot {
     /** After this many tasks the worker gets its pass, however many more are waiting. */
@@ -30,11 +33,25 @@ final class WorkerSlot {
     private final Queue<Runnable> tasks =
             Memory.USES_UNSAFE ? new MpscUnboundedArrayQueue<>(256) : new MpscUnboundedAtomicArrayQueue<>(256);
     private final Set<Channel> channels = new LinkedHashSet<>();
+    private final ReentrantLock lock = new ReentrantLock();
+
+    /** What a stolen batch wanted of the sockets. */
+    private final Queue<Runnable> socketWork = new ArrayDeque<>();
+
+    private final AtomicLong stolenNanos = new AtomicLong();
     private @Nullable Worker worker;
+    private boolean inStolenBatch;
+    private boolean inBatch;
+
+    /** Whether it may have calls that could run at once. */
+    private volatile boolean runnable;
+
+    // Only its own thread uses these.
     private int readsSincePass;
     private long passedNanos;
     private long sleepNanos;
     private long workNanos;
+
     private volatile CarrierThread host;
     private volatile CarrierThread wanted;
 
@@ -61,7 +78,7 @@ final class WorkerSlot {
         host.wake();
     }
 
-    /** From any thread. It moves when its worker is next between batches. */
+    /** From any thread. It moves after its next pass. */
     void moveTo(CarrierThread next) {
         if (!next.equals(wanted)) {
             wanted = next;
@@ -83,28 +100,101 @@ final class WorkerSlot {
         channels.remove(channel);
     }
 
-    /** Call this on the post's thread. */
-    void onRead() {
+    /** On its thread: gives the worker what a socket has brought. It may have to wait for the end of a stolen batch. */
+    void deliver(Runnable receive) {
         readsSincePass++;
+        lock.lock();
+        try {
+            thread().guard(receive);
+            runnable = true;
+        } finally {
+            lock.unlock();
+        }
     }
 
-    /** Returns the nanoseconds until it wants another. No latch is held, and its batch is over, when it returns. */
-    long pass() {
-        passedNanos = System.nanoTime();
-        for (int left = TASKS_PER_PASS; left > 0 && !tasks.isEmpty(); left--) {
-            tasks.remove().run();
+    /** For the worker: uses a socket, at once or when the sockets' own thread is back. The order is kept. */
+    void onSockets(Runnable work) {
+        if (inStolenBatch) {
+            socketWork.add(work);
+        } else {
+            finishSocketWork();
+            work.run();
         }
+    }
+
+    private void finishSocketWork() {
+        while (!socketWork.isEmpty()) {
+            socketWork.remove().run();
+        }
+    }
+
+    /**
+     * Returns the nanoseconds until it wants another. No latch is held when it returns.
+     *
+     * @param onBacklog is run when one batch has not been enough
+     */
+    long pass(Runnable onBacklog) {
+        if (!lock.tryLock()) {
+            // The thief wakes this thread when it is done.
+            return Long.MAX_VALUE;
+        }
+        try {
+            passedNanos = System.nanoTime();
+            for (int left = TASKS_PER_PASS; left > 0 && !tasks.isEmpty(); left--) {
+                tasks.remove().run();
+            }
+            long sleep = runBatch();
+            // With one batch for each round of the sockets, a crowd would leave the thread little time for anything but reading.
+            int batches = Math.max(BATCHES_PER_PASS, readsSincePass / READS_PER_BATCH);
+            if (sleep == 0) {
+                onBacklog.run();
+            }
+            for (int batch = 1; sleep == 0 && batch < batches; batch++) {
+                sleep = runBatch();
+            }
+            readsSincePass = 0;
+            runnable = sleep == 0;
+            sleepNanos = tasks.isEmpty() ? sleep : 0;
+            workNanos += System.nanoTime() - passedNanos;
+            return sleepNanos;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** A batch that has thrown has stopped only its own thread. No other may go on with it. */
+    private long runBatch() {
+        if (inBatch) {
+            return Long.MAX_VALUE;
+        }
+        inBatch = true;
         long sleep = worker().poll(Integer.MAX_VALUE);
-        // With one batch for each round of the sockets, a crowd would leave the thread little time for anything but
-        // reading.
-        int batches = Math.max(BATCHES_PER_PASS, readsSincePass / READS_PER_BATCH);
-        for (int batch = 1; sleep == 0 && batch < batches; batch++) {
-            sleep = worker().poll(Integer.MAX_VALUE);
+        inBatch = false;
+        return sleep;
+    }
+
+    /** From any thread: whether it has calls to run while its own thread does something else. */
+    boolean isWaitingForThread() {
+        return runnable && host.isInPass() && !lock.isLocked();
+    }
+
+    /** Runs one batch on the calling thread. Returns false if there was none to steal. */
+    boolean steal() {
+        if (!isWaitingForThread() || !lock.tryLock()) {
+            return false;
         }
-        readsSincePass = 0;
-        sleepNanos = tasks.isEmpty() ? sleep : 0;
-        workNanos += System.nanoTime() - passedNanos;
-        return sleepNanos;
+        try {
+            long start = System.nanoTime();
+            inStolenBatch = true;
+            runnable = runnable && runBatch() == 0;
+            stolenNanos.addAndGet(System.nanoTime() - start);
+        } finally {
+            inStolenBatch = false;
+            lock.unlock();
+        }
+        // The pass that this brings also sets the worker's timer.
+        execute(this::finishSocketWork);
+        return true;
     }
 
     /** On its thread: the nanoseconds until it wants a pass, or at most zero. */
@@ -121,12 +211,17 @@ final class WorkerSlot {
         return nanos;
     }
 
-    boolean hasTasks() {
-        return !tasks.isEmpty();
+    /** The same for its stolen batches. */
+    long takeStolenNanos() {
+        return stolenNanos.getAndSet(0);
     }
 
     boolean wantsToMove() {
-        return !wanted.equals(host) && !worker().isInBatch();
+        return !wanted.equals(host);
+    }
+
+    boolean hasTasks() {
+        return !tasks.isEmpty();
     }
 
     /** On its thread, which must have stopped giving it passes. Bytes may arrive here until the last socket has let go. */
