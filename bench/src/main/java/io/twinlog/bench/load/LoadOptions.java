@@ -58,7 +58,7 @@ public class LoadOptions implements Cloneable {
             names = "--threads",
             paramLabel = "N",
             description = "That generate and check. Default here: ${DEFAULT-VALUE}.")
-    public int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+    public int threads = Math.min(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4), 8);
 
     @Option(
             names = "--in-flight",

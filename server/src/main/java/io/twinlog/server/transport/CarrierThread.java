@@ -102,5 +102,4 @@ final class CarrierThread {
         }
         return sleep;
     }
-
 }

@@ -110,7 +110,9 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
 
     @Override
     public long unsentBytes() {
-        return channel.isActive() ? deferredBytes + Math.max(0, Integer.MAX_VALUE - channel.bytesBeforeUnwritable()) : 0;
+        return channel.isActive()
+                ? deferredBytes + Math.max(0, Integer.MAX_VALUE - channel.bytesBeforeUnwritable())
+                : 0;
     }
 
     @Override

@@ -144,7 +144,8 @@ final class WorkerSlot {
                 tasks.remove().run();
             }
             long sleep = runBatch();
-            // With one batch for each round of the sockets, a crowd would leave the thread little time for anything but reading.
+            // With one batch for each round of the sockets, a crowd would leave the thread little time for anything but
+            // reading.
             int batches = Math.max(BATCHES_PER_PASS, readsSincePass / READS_PER_BATCH);
             if (sleep == 0) {
                 onBacklog.run();
