@@ -117,9 +117,10 @@ record TlsContexts(
                                     .clientAuth(ClientAuth.OPTIONAL))
                             : anyPeers.get(),
                     anyPeers,
-                    // Clients are asked for no certificate, or browsers would prompt for one.
+                    // Clients are asked for no certificate, or browsers would prompt for one. Without a trust manager,
+                    // Netty would read all of the JDK's authorities.
                     build(SslContextBuilder.forServer(cachedKeys)
-                            .sslProvider(usualKey ? SslProvider.OPENSSL : SslProvider.JDK)),
+                            .trustManager(trust).sslProvider(usualKey ? SslProvider.OPENSSL : SslProvider.JDK)),
                     usual ? asUsualPeer(cachedKeys, trust) : asAnyPeer.get(),
                     asAnyPeer,
                     new LazyContext(() -> build(forDialing(trust))),
