@@ -10,6 +10,7 @@ import io.twinlog.client.Lease;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.NodeSpec;
+import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.TableDefinition;
 import java.io.IOException;
@@ -18,11 +19,15 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /** Failures in the middle of the wave, and how long each takes to get over. Waits are timed to about 10 ms. */
 public final class Recoveries {
     private static final Duration MARGIN = Duration.ofSeconds(2);
     private static final Duration LEASE_MARGIN = Duration.ofMillis(100);
+    private static final Duration DOWNTIME = Duration.ofSeconds(2);
+    private static final Duration BETWEEN_KILLS = Duration.ofSeconds(10);
+    private static final int KILLS = 3;
     private static final int LEASED_ROWS = 250_000;
     private static final int LEASED_ROW_BYTES = 100;
 
@@ -36,6 +41,23 @@ public final class Recoveries {
             trial.cluster.kill(manager);
             trial.awaitCommit();
         });
+    }
+
+    public static Figures killLockManagersInTurn(Trial trial) {
+        return trial.during(MARGIN, () -> {
+            for (int kill = 0; kill < KILLS; kill++) {
+                restart(trial, DOWNTIME, trial.cluster.awaitLockManager());
+                Waiting.sleep(BETWEEN_KILLS.minus(DOWNTIME));
+            }
+            trial.cluster.awaitReady();
+        });
+    }
+
+    private static void restart(Trial trial, Duration downtime, String... names) {
+        trial.progress.accept("kill -9 " + String.join(", ", names) + ", and start them again");
+        trial.cluster.kill(names);
+        Waiting.sleep(downtime);
+        trial.cluster.start(names);
     }
 
     public static Figures freezeLockManager(Trial trial) {
@@ -60,8 +82,10 @@ public final class Recoveries {
             trial.cluster.kill(follower);
             long start = System.nanoTime();
             trial.cluster.start(follower);
-            trial.cluster.awaitReady(follower);
-            trial.noteMillis("upAgainMs", start, System.nanoTime());
+            trial.noteMillis("upAgainMs", start, trial.await(follower, () -> trial.cluster.isReady(follower)));
+            trial.progress.accept("Its threads: "
+                    + Usage.busiestThreads(
+                            trial.cluster.handle(follower).orElseThrow(), Map.of(), (System.nanoTime() - start) / 1e9));
         });
     }
 
@@ -78,19 +102,28 @@ public final class Recoveries {
         });
     }
 
-    /** Restarts a majority, the lock manager among it. Times run from when the last of them listens. */
     public static Figures reset(Trial trial) {
+        return restartMajority(trial, Duration.ZERO);
+    }
+
+    public static Figures cutPower(Trial trial) {
+        return restartMajority(trial, DOWNTIME);
+    }
+
+    /** The lock manager is among them. The time until the last of them listens is noted, and the others run from then. */
+    private static Figures restartMajority(Trial trial, Duration downtime) {
         Wave wave = trial.wave();
         long epoch = wave.epoch();
         List<NodeSpec> nodes = managerFirst(trial);
         List<NodeSpec> majority = nodes.subList(0, nodes.size() / 2 + 1);
         String[] names = majority.stream().map(NodeSpec::name).toArray(String[]::new);
         return trial.during(MARGIN, () -> {
-            trial.progress.accept("kill -9 " + String.join(", ", names) + ", and start them again");
-            trial.cluster.restart(names);
+            long killed = System.nanoTime();
+            restart(trial, downtime, names);
             long listening =
                     trial.await("the nodes to listen", () -> majority.stream().allMatch(Recoveries::listens));
-            trial.await("a new epoch", () -> wave.epoch() > epoch);
+            trial.noteMillis("listeningMs", killed, listening);
+            trial.noteMillis("newEpochMs", listening, trial.await("a new epoch", () -> wave.epoch() > epoch));
             trial.noteMillis("firstCommitMs", listening, trial.awaitCommit());
             trial.noteMillis("backInMs", listening, trial.await("every device", wave::everyDeviceIsIn));
         });

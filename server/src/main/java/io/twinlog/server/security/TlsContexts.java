@@ -120,7 +120,8 @@ record TlsContexts(
                     // Clients are asked for no certificate, or browsers would prompt for one. Without a trust manager,
                     // Netty would read all of the JDK's authorities.
                     build(SslContextBuilder.forServer(cachedKeys)
-                            .trustManager(trust).sslProvider(usualKey ? SslProvider.OPENSSL : SslProvider.JDK)),
+                            .trustManager(trust)
+                            .sslProvider(usualKey ? SslProvider.OPENSSL : SslProvider.JDK)),
                     usual ? asUsualPeer(cachedKeys, trust) : asAnyPeer.get(),
                     asAnyPeer,
                     new LazyContext(() -> build(forDialing(trust))),

@@ -45,6 +45,8 @@ enum Measurement {
     HANDOVER("maxGapMs", "", Recoveries::stopLockManager),
     REJOIN("upAgainMs", "", Recoveries::restartFollower),
     RESET("backInMs", "", Recoveries::reset),
+    POWER_CUT("maxGapMs", "--tls --server-flag=--delivery=auto", Recoveries::cutPower),
+    KILLS("maxMs", "--tls --server-flag=--delivery=auto --rate 120000", Recoveries::killLockManagersInTurn),
     BROKER_DEATH("backInMs", "", Recoveries::killBroker),
     ZONE_LOSS("seenMs", "--devices 10000000 --memory 6g --indexed", ZoneLoss::measure),
     LEASE("goneMs", "", Recoveries::endLease),

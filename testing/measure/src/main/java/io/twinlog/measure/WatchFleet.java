@@ -7,6 +7,7 @@ import io.twinlog.bench.load.Driver;
 import io.twinlog.bench.load.Figures;
 import io.twinlog.bench.trial.Recoveries;
 import io.twinlog.bench.trial.Trial;
+import io.twinlog.bench.trial.Usage;
 import io.twinlog.client.Mirror;
 import io.twinlog.client.Reads;
 import io.twinlog.client.Row;
@@ -84,10 +85,13 @@ final class WatchFleet implements AutoCloseable {
     /** The second of two runs, since the first meets code that is not yet compiled. */
     private static double peak(Trial trial) {
         var _ = trial.wave().driver().run(Driver.FLAT_OUT, PHASE, _ -> {});
-        return trial.wave()
+        Map<String, Long> before = Usage.threadTicks(ProcessHandle.current());
+        Figures figures = trial.wave()
                 .driver()
-                .run(Driver.FLAT_OUT, PHASE, second -> trial.progress.accept("peak " + second.summary()))
-                .committedPerSecond();
+                .run(Driver.FLAT_OUT, PHASE, second -> trial.progress.accept("peak " + second.summary()));
+        trial.progress.accept(
+                "Driver's threads: " + Usage.busiestThreads(ProcessHandle.current(), before, figures.seconds()));
+        return figures.committedPerSecond();
     }
 
     private void check(List<Mirror> mirrors, String table) {
