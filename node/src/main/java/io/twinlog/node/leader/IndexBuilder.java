@@ -11,7 +11,6 @@ import io.twinlog.transactions.execute.IndexBackfill;
 import io.twinlog.transactions.execute.SchemaChanges;
 import io.twinlog.transactions.state.TableRef;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +42,7 @@ final class IndexBuilder {
     private final ProgressNotes progress;
     private long idleAtRevision = -1;
     private boolean finishing;
+    private boolean noteDue;
     private int pagesAtOnce;
     private long notBeforeNanos;
     private int indexId;
@@ -75,6 +75,10 @@ final class IndexBuilder {
     }
 
     void poll(long nowNanos) {
+        if (noteDue && after != null) {
+            progress.write(indexId, after);
+        }
+        noteDue = false;
         if (waitNanos(nowNanos) > 0) {
             return;
         }
@@ -98,9 +102,7 @@ final class IndexBuilder {
             after = progress.read(indexId);
             verdict = null;
         }
-        if (after != null && !Arrays.equals(after, progress.read(indexId))) {
-            progress.write(indexId, after);
-        }
+
         if (verdict != null) {
             finishing = true;
             ownCalls.run(SchemaChanges.finishIndex(table.name(), indexId, verdict), failure -> {
@@ -110,8 +112,14 @@ final class IndexBuilder {
         } else if (pages.isEmpty()) {
             pagesAtOnce = TableRef.of(table).onDisk() ? DISK_PAGES_AT_ONCE : 1;
             Runnable onRead = pagesAtOnce > 1 ? context.threads()::wakeLoop : () -> {};
-            begin(new IndexBackfill(table.name(), indexId, after, onRead));
+            begin(new IndexBackfill(table.name(), indexId, after, onRead, this::readAhead));
         } else if (counts(pages.getFirst())) {
+            pages.getLast().backfill.following().ifPresent(this::begin);
+        }
+    }
+
+    private void readAhead() {
+        if (!pages.isEmpty() && mayBeginPage()) {
             pages.getLast().backfill.following().ifPresent(this::begin);
         }
     }
@@ -135,6 +143,7 @@ final class IndexBuilder {
         Optional<Reply.Failed> failure = page.failure;
         if (failure.isEmpty()) {
             after = page.backfill.next();
+            noteDue = true;
             verdict = after == null ? "" : null;
         } else if (!failure.get().code().retryable() || failure.get().code() == ErrorCode.MEMORY_FULL) {
             verdict = failure.get().message();

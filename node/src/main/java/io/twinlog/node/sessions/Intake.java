@@ -506,14 +506,19 @@ final class Intake {
     }
 
     private ArrayDeque<Call> queueOf(Call call) {
-        return call.holdsAPlace() ? awaited : call.wasLookedUp ? resent : returned;
+        return isAwaited(call) ? awaited : call.wasLookedUp ? resent : returned;
+    }
+
+    /** The store's own calls all run in the order in which they were woken. */
+    private boolean isAwaited(Call call) {
+        return call.holdsAPlace() || (call.operation != null && session.isOwn());
     }
 
     /** Takes back a call that has waited for something, and may now run. */
     void wake(Call call) {
         if (session.isClosed()) {
             worker.recycle(call);
-        } else if (call.holdsAPlace()) {
+        } else if (isAwaited(call)) {
             awaited.addLast(call);
             stalled = false;
             share.join();

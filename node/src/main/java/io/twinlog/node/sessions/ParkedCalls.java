@@ -7,6 +7,7 @@ import io.twinlog.transactions.admission.AdmissionQueue;
 import io.twinlog.transactions.diskrows.FetchRequest;
 import io.twinlog.transactions.diskrows.FetchResult;
 import io.twinlog.transactions.diskrows.FetchedRows;
+import io.twinlog.transactions.execute.Operation;
 import io.twinlog.transactions.locks.LockOwner;
 import io.twinlog.transactions.state.MemoryState;
 import java.util.ArrayList;
@@ -203,7 +204,13 @@ final class ParkedCalls {
         Ticket ticket = new Ticket(call, "a disk read");
         if (park(ticket, true)) {
             countAsDiskWait(ticket);
-            Consumer<List<FetchResult>> done = found -> worker.execute(() -> onRows(ticket, fetched, found));
+            Operation operation = call.operation;
+            Consumer<List<FetchResult>> done = found -> {
+                if (operation != null) {
+                    operation.onFetched(found);
+                }
+                worker.execute(() -> onRows(ticket, fetched, found));
+            };
             place.threads.onLoop(() -> worker.loopRequests.fetch(missed, fetched, done));
         }
     }

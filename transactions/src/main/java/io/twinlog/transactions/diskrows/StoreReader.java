@@ -161,10 +161,14 @@ public final class StoreReader implements DiskReader {
         for (FetchRequest one : wanted) {
             rows += trialRows(one);
         }
-        Line line = rows <= SHORT_FETCH_ROWS ? shortFetches : longFetches;
+        // A sweep or a build reads one page after another, so it would get only one for each fetch of anybody else's.
+        boolean isOwnPage = wanted.size() == 1
+                && wanted.getFirst().rows() > SHORT_FETCH_ROWS
+                && asker.credential().equals(FairQueue.OWN_WORK);
+        Line line = rows <= SHORT_FETCH_ROWS && !isOwnPage ? shortFetches : longFetches;
         if (line.size() < MAX_QUEUED && !wanted.isEmpty()) {
             Fetch fetch = new Fetch(wanted.size(), asker, done);
-            if (asker.hasBegun()) {
+            if (asker.hasBegun() || isOwnPage) {
                 wanted.reversed().forEach(one -> line.queue.addFirst(new Item(fetch, one)));
             } else {
                 line.add(wanted.stream().map(one -> new Item(fetch, one)).toList());
@@ -228,9 +232,8 @@ public final class StoreReader implements DiskReader {
         return true;
     }
 
-    /** A sweep or a build reads one page after another, so it would get through only one for each fetch of everybody else's. */
     private void moveToLongLine(Item item) {
-        if (item.fetch.asker.hasBegun() || item.fetch.asker.credential().equals(FairQueue.OWN_WORK)) {
+        if (item.fetch.asker.hasBegun()) {
             longFetches.queue.addFirst(item);
         } else {
             longFetches.add(List.of(item));

@@ -109,7 +109,8 @@ class SchemaTest extends EngineScenario {
     @ValueSource(strings = {MEMORY, DISK, "unordered"})
     void anIndexBuiltUnderWritesAndAFailoverHoldsExactlyTheRows(String table) {
         create(counters(memoryTable("unordered").unordered()));
-        load(15_000, (steps, number) -> steps.put(table, row(numbered(number), number % 50)));
+        int rows = table.equals(DISK) ? 45_000 : 15_000;
+        load(rows, (steps, number) -> steps.put(table, row(numbered(number), number % 50)));
         Random random = new Random(1);
 
         await(db.tables().startIndexAsync(table, BY_COUNT));
@@ -122,8 +123,8 @@ class SchemaTest extends EngineScenario {
             List<CompletableFuture<Result>> writes = many(
                     20,
                     _ -> db.runAsync(steps(steps -> {
-                        steps.delete(table, id(numbered(random.nextInt(15_000))));
-                        steps.put(table, row(numbered(random.nextInt(16_000)), random.nextInt(50)));
+                        steps.delete(table, id(numbered(random.nextInt(rows))));
+                        steps.put(table, row(numbered(random.nextInt(rows + 1000)), random.nextInt(50)));
                     })));
             if (rounds == 5) {
                 manager().kill();
