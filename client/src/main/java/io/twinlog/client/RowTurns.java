@@ -59,7 +59,9 @@ final class RowTurns {
 
     private void advance(int row, TurnLine line) {
         if (line.advance(line.isSlow() ? 1 : AT_ONCE)) {
-            client.hotRows.add(row, client.timing);
+            if (!client.hotRows.isFutile(row, client.timing)) {
+                client.hotRows.add(row, client.timing);
+            }
             tickSoon();
         }
         if (line.open() == 0) {
