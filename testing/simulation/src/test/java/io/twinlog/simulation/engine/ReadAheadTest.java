@@ -12,6 +12,7 @@ import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.simulation.SimulatedNode;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -161,6 +162,32 @@ class ReadAheadTest extends EngineScenario {
 
         assertThat(many(LESSONS, _ -> countAt("x", "left", MEMORY))).containsOnly(2L);
         assertThat(wasReadAhead).isTrue();
+    }
+
+    /** Each transaction counts in the row that the link names, and turns the link to the other. */
+    @Test
+    void contendedLinksAreFollowedInOneOrderThroughFailovers() {
+        List<Twinlog> clients = many(4, _ -> cluster.connect().withTimeout(Duration.ofMinutes(5)));
+        for (int round = 0; round < 4; round++) {
+            var all = allOf(many(200, number -> clients.get(number % 4).transactAsync(this::countAndTurn)));
+            cluster.runFor(round * SECOND / 20);
+            failOver();
+            await(all);
+        }
+        assertThat(wasReadAhead).isTrue();
+        assertThat(List.of(count(MEMORY, "a"), count(MEMORY, "b"))).containsExactly(401L, 402L);
+    }
+
+    private CompletableFuture<?> countAndTurn(Transaction tx) {
+        return tx.getForUpdateAsync(LINKS, id("x")).thenCompose(link -> {
+            String left = link.orElseThrow().getString("left");
+            var read = tx.getAsync(MEMORY, id(left));
+            wasReadAhead |= read.isDone();
+            return read.thenAccept(row -> {
+                tx.put(MEMORY, row(left, row.orElseThrow().getLong("count") + 1));
+                tx.update(LINKS, id("x").and("left", left.equals("a") ? "b" : "a"));
+            });
+        });
     }
 
     @Test
