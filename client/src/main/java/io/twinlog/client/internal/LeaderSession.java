@@ -4,6 +4,7 @@ import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Version;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -48,6 +49,8 @@ final class LeaderSession {
     private long sentAgainThrough;
     private Request.@Nullable FirstSent known;
     private Reply.@Nullable AnswerTables answerTables;
+    private long answeredEpoch;
+    private long answeredPosition;
     private long highestSettled;
     private int unconfirmed;
     private long unconfirmedResultBytes;
@@ -204,6 +207,8 @@ final class LeaderSession {
     void onDone(Reply.Done done, Connection manager) {
         Reply.AnswerTables tables = answerTables;
         answerTables = null;
+        answeredEpoch = done.epoch();
+        answeredPosition = done.position();
         Call call = settle(done.sequence());
         noteRan(call);
         if (call != null) {
@@ -218,6 +223,10 @@ final class LeaderSession {
             call.done(done, names);
             afterAnswer();
         }
+    }
+
+    Version lastAnswered() {
+        return new Version(answeredEpoch, answeredPosition);
     }
 
     void onTables(Reply.AnswerTables answer) {

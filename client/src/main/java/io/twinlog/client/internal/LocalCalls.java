@@ -3,6 +3,7 @@ package io.twinlog.client.internal;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Version;
 import io.twinlog.protocol.wire.Wire;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +23,11 @@ final class LocalCalls {
     private final BiConsumer<Call, Reply.Failed> onRefused;
     private final SentCalls inFlight = new SentCalls();
     private final ReadShare share = new ReadShare();
+
+    // Two samples of what the lock manager has answered.
+    private Version longAnswered = Version.ZERO;
+    private Version latelyAnswered = Version.ZERO;
+    private long nextSampleAt;
 
     LocalCalls(
             Timing timing,
@@ -135,9 +141,25 @@ final class LocalCalls {
     boolean onDone(Reply.Done done) {
         Call sent = settle(done.sequence());
         if (sent != null) {
+            if (sent.prefersFollower) {
+                avoidIfFarBehind(connectionOf(sent).node, new Version(done.epoch(), done.position()));
+            }
             sent.done(done, sent.namesOf(done, connectionOf(sent).schema(), catalog));
         }
         return sent != null;
+    }
+
+    /** A node that is cut off still serves stale reads, and every attempt that rests on them would fail its checks. */
+    private void avoidIfFarBehind(KnownNode node, Version served) {
+        long now = timing.recent();
+        if (now >= nextSampleAt) {
+            nextSampleAt = now + Timing.FAR_BEHIND;
+            longAnswered = latelyAnswered;
+            latelyAnswered = session.lastAnswered();
+        }
+        if (served.compareTo(longAnswered) < 0) {
+            node.avoidForReadsUntil = now + Timing.AVOID_READER;
+        }
     }
 
     boolean onFailed(Reply.Failed failed) {

@@ -53,6 +53,7 @@ public final class Timing {
     static final long WATCH_SILENCE = 1500 * MS;
 
     static final long AVOID_READER = 500 * MS;
+    static final long FAR_BEHIND = 1000 * MS;
     /** How long a node may hold a read before the lock manager gets it. */
     static final long READ_PATIENCE = 500 * MS;
 

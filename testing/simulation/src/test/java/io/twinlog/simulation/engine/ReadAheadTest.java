@@ -200,6 +200,28 @@ class ReadAheadTest extends EngineScenario {
         assertThat(followersThatServe(clients, 1200)).isGreaterThan(1);
     }
 
+    @Test
+    void aFollowerThatIsCutOffSoonStopsSpoilingFirstAttempts() {
+        SimulatedNode behind = follower();
+        Twinlog client = cluster.connect(
+                options -> options.readFrom(List.of(behind.seat().address())));
+        await(client.staleReads().getAsync(MEMORY, id("a")));
+        cluster.isolate(List.of(behind));
+
+        for (int round = 0; round < 300; round++) {
+            attempts = round == 200 ? 0 : attempts;
+            await(increment(client, "a", MEMORY));
+            cluster.runFor(SECOND / 50);
+            await(allOf(many(
+                    2,
+                    _ -> client.transactAsync(tx -> {
+                        attempts++;
+                        return tx.getAsync(MEMORY, id("a"));
+                    }))));
+        }
+        assertThat(attempts).isBetween(200, 240);
+    }
+
     private long followersThatServe(List<Twinlog> clients, int each) {
         List<SimulatedNode> followers = cluster.nodesExcept(List.of(manager()));
         List<Long> before =
