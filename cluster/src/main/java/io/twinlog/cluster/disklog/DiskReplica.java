@@ -600,8 +600,7 @@ public final class DiskReplica {
         if (bootstrapConfig != null) {
             joining = true;
             // While the bootstrap configuration is on its way to the disk, a founder that lost its own must not take
-            // this one for
-            // blank.
+            // this one for blank.
             enter(DiskPhase.ORPHANED);
             boolean founder = bootstrapConfig.founders().contains(new Member(context.name(), homeless.diskId()));
             Coverage.CLUSTER_JOINED.mark();

@@ -56,16 +56,14 @@ public final class Voters {
                 .map(Peer::process)
                 .toList();
         // This node's configuration may be older than the group's voters. So the seats change only from the
-        // configuration's outgoing
-        // seats to its new ones, and never back.
+        // configuration's outgoing seats to its new ones, and never back.
         ClusterConfig config = context.config();
         List<String> seats = seatsOf(group.raft.log().configuration());
         boolean ordered = config.changing() && seats.equals(Seat.names(config.outgoing()));
         List<Member> joiners =
                 config.joiners().stream().map(ClusterConfig.Joiner::process).toList();
         // A new seat begins with the process that the configuration counts as up. If a successor could take its place
-        // here,
-        // whether the loss of the new majority resets would depend on how fast that copies.
+        // here, whether the loss of the new majority resets would depend on how fast that copies.
         List<Member> candidates = caughtUp.stream()
                 .filter(member -> !ordered || seats.contains(member.seat()) || joiners.contains(member))
                 .toList();

@@ -1,6 +1,5 @@
 package io.twinlog.cluster.roles;
 
-import io.twinlog.cluster.AdminResult;
 import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.cluster.ClusterStatus;
 import io.twinlog.cluster.DiskMachine;
@@ -10,7 +9,6 @@ import io.twinlog.cluster.Logs;
 import io.twinlog.cluster.MemoryMachine;
 import io.twinlog.cluster.Seat;
 import io.twinlog.cluster.disklog.DiskTables;
-import io.twinlog.cluster.disklog.Era;
 import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.RaftGroup;
@@ -22,12 +20,9 @@ import io.twinlog.cluster.messages.PayloadCopier;
 import io.twinlog.cluster.messages.PeerCodec;
 import io.twinlog.cluster.messages.PeerMessage;
 import io.twinlog.cluster.messages.PeerMessage.Beacon;
-import io.twinlog.cluster.messages.PeerMessage.ChangeSeats;
-import io.twinlog.cluster.messages.PeerMessage.DeclareLost;
 import io.twinlog.cluster.messages.PeerMessage.Declined;
 import io.twinlog.cluster.messages.PeerMessage.EngineNote;
 import io.twinlog.cluster.messages.PeerMessage.News;
-import io.twinlog.cluster.messages.PeerMessage.Order;
 import io.twinlog.cluster.messages.PeerMessage.Pull;
 import io.twinlog.cluster.messages.UnreadableEntryException;
 import io.twinlog.ports.Lane;
@@ -43,7 +38,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +49,6 @@ import org.slf4j.Logger;
  */
 public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener, AutoCloseable {
     private static final Logger LOG = NodeLog.of(Cluster.class);
-    private static final Duration DECLARE_LOST_LIMIT = Duration.ofSeconds(5);
-    private static final Duration CHANGE_SEATS_LIMIT = Duration.ofSeconds(60);
     private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
     private final ClusterContext context;
@@ -210,79 +202,13 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         }
     }
 
-    /** Takes the operator's word that silent seats have lost their memory. If that loses the majority, the epoch ends. */
-    public void declareLost(List<String> seats, Consumer<AdminResult> done) {
-        declareLost(seats, 0, done);
-    }
-
-    /** @param epochAbove the highest epoch that the operator knows to have been used, or zero */
-    public void declareLost(List<String> seats, long epochAbove, Consumer<AdminResult> done) {
-        long epoch = context.config().epoch().number();
-        order(new DeclareLost(context.newId(), epoch, seats, epochAbove), DECLARE_LOST_LIMIT, result -> {
-            long reached = context.config().epoch().number();
-            boolean namedEpochGoesOn = reached == epochAbove && reached == epoch;
-            if (result.done() && reached <= epochAbove && !namedEpochGoesOn) {
-                done.accept(new AdminResult(
-                        false, true, "the cluster went on before it heard of --epoch-above, in epoch " + reached));
-                return;
-            }
-            if (result.done() && hasBegunEraSince(epoch)) {
-                done.accept(
-                        new AdminResult(
-                                true,
-                                result.message()
-                                        + ". If the cluster has credentials, only the root token works until you run 'twinlog credentials confirm'"));
-                return;
-            }
-            if (!result.done() && !context.config().hasMajority(seat -> !seats.contains(seat))) {
-                done.accept(
-                        new AdminResult(
-                                false,
-                                "the other seats are no majority, so they cannot go on. Bring seats back, or see: twinlog recover"));
-                return;
-            }
-            done.accept(withStatus(result));
-        });
-    }
-
-    private AdminResult withStatus(AdminResult result) {
-        String wait = result.done() ? "" : participant.waitingFor();
-        return wait.isEmpty()
-                ? result
-                : new AdminResult(false, result.underWay(), result.message() + ". Status: " + wait);
-    }
-
-    private boolean hasBegunEraSince(long epoch) {
-        return context.config().epoch().number() > epoch
-                && context.config().epoch().cause().equals(Era.CAUSE);
+    public SeatCommands seatCommands() {
+        return new SeatCommands(context, participant);
     }
 
     /** Tells a seat that was removed from a name that is mistyped, as far as this node remembers. */
     public boolean wasSeat(String name) {
         return context.wasSeat(name);
-    }
-
-    /** Makes these the cluster's seats. New ones must be running. A known name with a new address moves that seat. */
-    public void changeSeats(List<Seat> seats, Consumer<AdminResult> done) {
-        changeSeats(Seat.names(context.newestConfig().seats()), seats, List.of(), done);
-    }
-
-    /**
-     * @param from the seats that the list was worked out from. The order fails if another has changed them since
-     * @param staying those that keep their addresses, whatever the list says
-     */
-    public void changeSeats(List<String> from, List<Seat> seats, List<String> staying, Consumer<AdminResult> done) {
-        List<Seat> checked;
-        try {
-            checked = Seat.checkedList(seats);
-        } catch (IllegalArgumentException invalid) {
-            done.accept(new AdminResult(false, String.valueOf(invalid.getMessage())));
-            return;
-        }
-        order(
-                new ChangeSeats(context.newId(), from.stream().sorted().toList(), checked, staying),
-                CHANGE_SEATS_LIMIT,
-                result -> done.accept(withStatus(result)));
     }
 
     @Override
@@ -528,20 +454,6 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         if (note.epoch() == tables.epoch()) {
             String known = context.addressOf(from);
             memoryMachine.onMessage(known.isEmpty() ? note.fromAddress() : known, note.content());
-        }
-    }
-
-    private void order(Order order, Duration timeLimit, Consumer<AdminResult> done) {
-        if (participant instanceof SeatedNode node && order instanceof DeclareLost lost) {
-            node.orders.add(
-                    order,
-                    () -> lost.seats().stream().anyMatch(new DiskWaits(context, node)::waitsFor),
-                    timeLimit,
-                    done);
-        } else if (participant instanceof SeatedNode node && context.founded()) {
-            node.orders.add(order, () -> false, timeLimit, done);
-        } else {
-            done.accept(new AdminResult(false, "give this order to a node that has a seat in a running cluster"));
         }
     }
 

@@ -162,13 +162,16 @@ public final class AdminActions implements AdminHandler {
             case DECLARE_LOST -> {
                 Input order = Json.parse(command.argument()).allowOnly(List.of("seats", "epochAbove"));
                 long epochAbove = order.optional("epochAbove", bound -> bound.integer(1, EpochBound.HIGHEST), 0L);
-                node.cluster().declareLost(order.field("seats").list(this::knownSeat), epochAbove, ordered);
+                node.cluster()
+                        .seatCommands()
+                        .declareLost(order.field("seats").list(this::knownSeat), epochAbove, ordered);
             }
-            case CHANGE_SEATS -> node.cluster().changeSeats(readSeats(seats(command)), ordered);
+            case CHANGE_SEATS -> node.cluster().seatCommands().changeSeats(readSeats(seats(command)), ordered);
             case EDIT_SEATS -> {
                 Input edit = Json.parse(command.argument()).allowOnly(List.of("from", "gone", "seats", "staying"));
                 var _ = edit.field("gone").list(this::formerSeat);
                 node.cluster()
+                        .seatCommands()
                         .changeSeats(
                                 edit.field("from").list(Input::text),
                                 readSeats(edit.field("seats")),

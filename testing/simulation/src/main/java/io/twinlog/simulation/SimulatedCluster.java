@@ -189,6 +189,7 @@ public final class SimulatedCluster implements AutoCloseable {
         life.task()
                 .deliver(() -> life.node()
                         .cluster()
+                        .seatCommands()
                         .declareLost(lost.stream().map(SimulatedNode::name).toList(), epochAbove, result::complete));
         return answerOnDeath(life, result);
     }
@@ -197,7 +198,7 @@ public final class SimulatedCluster implements AutoCloseable {
         world.trace().note("* {} is told to make the seats {}", asked, seated);
         CompletableFuture<AdminResult> result = new CompletableFuture<>();
         SimulatedNode.Life life = asked.life();
-        life.task().deliver(() -> life.node().cluster().changeSeats(seats(seated), result::complete));
+        life.task().deliver(() -> life.node().cluster().seatCommands().changeSeats(seats(seated), result::complete));
         return answerOnDeath(life, result);
     }
 

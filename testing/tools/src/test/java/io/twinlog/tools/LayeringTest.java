@@ -162,7 +162,7 @@ class LayeringTest {
 
     /** Members of these packages are public only for each other. */
     @Test
-    void theInsideOfTheClusterLayerIsReachedOnlyThroughItsTwoWaysIn() {
+    void theInsideOfTheClusterLayerIsReachedOnlyThroughItsWaysIn() {
         noClasses()
                 .that()
                 .resideOutsideOfPackage("io.twinlog.cluster..")
@@ -171,7 +171,9 @@ class LayeringTest {
                 .doNotHaveFullyQualifiedName("io.twinlog.simulation.OldFolders")
                 .should()
                 .dependOnClassesThat(resideInAPackage("io.twinlog.cluster.*")
-                        .and(not(simpleName("Cluster").or(simpleName("RestoreMark")))))
+                        .and(not(simpleName("Cluster")
+                                .or(simpleName("SeatCommands"))
+                                .or(simpleName("RestoreMark")))))
                 .check(CODE);
     }
 }

@@ -103,10 +103,6 @@ record Setup(
         return !engine.sessionTimeout().equals(EngineSettings.DEFAULT.sessionTimeout());
     }
 
-    boolean fillsTables() {
-        return faults.contains(FaultKind.FULL_TABLES);
-    }
-
     long silence() {
         return timing.silence().toNanos();
     }

@@ -135,7 +135,7 @@ class DeathsTest {
         assertThat(leader.cluster.status().awaitedSeats()).isEqualTo(four);
         assertThat(leader.cluster.whyUnavailable()).contains("twinlog seats lost " + String.join(" ", four));
 
-        assertThat(all.order(done -> leader.cluster.declareLost(four, done), leader)
+        assertThat(all.order(done -> leader.cluster.seatCommands().declareLost(four, done), leader)
                         .done())
                 .isTrue();
         all.awaitCommits();

@@ -71,7 +71,8 @@ class DisksTest {
 
             List<String> awaited = rebooted.cluster.status().awaitedSeats();
             assertThat(awaited).containsExactly("n3", "n4", "n5");
-            AdminResult result = all.order(done -> rebooted.cluster.declareLost(awaited, done), rebooted);
+            AdminResult result =
+                    all.order(done -> rebooted.cluster.seatCommands().declareLost(awaited, done), rebooted);
             assertThat(result.done()).as(result.message()).isTrue();
             all.expectAgreement(kept.subList(0, 2));
         }
@@ -449,7 +450,7 @@ class DisksTest {
         all.world.runFor(2 * SECOND);
         List<String> absent = node.cluster.status().awaitedSeats();
         assertThat(absent).hasSize(1);
-        assertThat(all.order(done -> node.cluster.declareLost(absent, done), node)
+        assertThat(all.order(done -> node.cluster.seatCommands().declareLost(absent, done), node)
                         .done())
                 .isTrue();
         all.expectAgreement(List.of(node, partner));

@@ -68,7 +68,7 @@ class EpochTest {
         assertThat(leader.cluster.whyUnavailable()).contains(silent).contains("seats lost");
         assertThat(leader.cluster.status().awaitedSeats()).isEqualTo(silent);
 
-        assertThat(all.order(done -> leader.cluster.declareLost(silent, done), leader)
+        assertThat(all.order(done -> leader.cluster.seatCommands().declareLost(silent, done), leader)
                         .done())
                 .isTrue();
         all.awaitCommits();
@@ -81,7 +81,8 @@ class EpochTest {
     void declaringAMinorityLostChangesNothing() {
         ToyNode frozen = five.getFirst();
         frozen.task.pause();
-        AdminResult result = all.order(done -> leader.cluster.declareLost(List.of(frozen.host.name()), done), leader);
+        AdminResult result =
+                all.order(done -> leader.cluster.seatCommands().declareLost(List.of(frozen.host.name()), done), leader);
         assertThat(result.done()).isFalse();
         frozen.task.resume();
         expectEpoch(1);

@@ -189,7 +189,7 @@ class RandomClusterFaultsTest {
                     Runnable end = () -> orders -= open.getAndSet(false) ? 1 : 0;
                     orders++;
                     at.task.onDeath(end);
-                    at.cluster.changeSeats(ToyCluster.seats(seated), _ -> end.run());
+                    at.cluster.seatCommands().changeSeats(ToyCluster.seats(seated), _ -> end.run());
                 });
             }
         }

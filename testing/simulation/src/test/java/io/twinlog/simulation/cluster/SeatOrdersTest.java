@@ -22,7 +22,7 @@ class SeatOrdersTest {
         all.world.runFor(2 * SECOND);
         List<Seat> mistyped =
                 List.of(first.seat(), new Seat("n2", all.network.addHost("typo").address()));
-        AdminResult result = all.order(done -> first.cluster.changeSeats(mistyped, done), first);
+        AdminResult result = all.order(done -> first.cluster.seatCommands().changeSeats(mistyped, done), first);
         assertThat(result.message()).contains("n2 runs at " + joiner.host.address());
         assertThat(result.done()).isFalse();
         all.expectAgreement(List.of(first));
@@ -35,8 +35,8 @@ class SeatOrdersTest {
         all.addNode();
         assertThat(all.changeSeats(first, all.nodes).done()).isTrue();
         List<Seat> wanted = List.of(first.seat(), all.addNode().seat());
-        AdminResult result =
-                all.order(done -> first.cluster.changeSeats(List.of("n1"), wanted, List.of(), done), first);
+        AdminResult result = all.order(
+                done -> first.cluster.seatCommands().changeSeats(List.of("n1"), wanted, List.of(), done), first);
         assertThat(result.done()).isFalse();
         assertThat(Seat.names(first.cluster.seats())).containsExactly("n1", "n2");
     }
@@ -85,7 +85,7 @@ class SeatOrdersTest {
         returned.settings = ClusterSettings.defaults("n3", seats);
         all.nodes.add(returned);
         returned.start();
-        AdminResult result = all.order(done -> first.cluster.changeSeats(seats, done), first);
+        AdminResult result = all.order(done -> first.cluster.seatCommands().changeSeats(seats, done), first);
         assertThat(result.done()).as(result.message() + all.nodes).isTrue();
         all.await("a spare node", () -> first.cluster.status().mayLoseOne(), 30 * SECOND);
         all.expectAgreement(all.nodes);
@@ -112,7 +112,7 @@ class SeatOrdersTest {
         all.world.runFor(10 * SECOND);
         assertThat(first.cluster.status().waitingFor()).contains("twinlog seats replace n3 " + seats.getLast());
 
-        AdminResult result = all.order(done -> first.cluster.changeSeats(seats, done), first);
+        AdminResult result = all.order(done -> first.cluster.seatCommands().changeSeats(seats, done), first);
 
         assertThat(result.done()).as(result.message()).isTrue();
         all.awaitReady(all.nodes);
@@ -137,7 +137,7 @@ class SeatOrdersTest {
         assertThat(replace(all, first, moved).message()).endsWith("twinlog seats lost n3");
         all.world.runFor(5 * SECOND);
 
-        AdminResult result = all.order(done -> first.cluster.declareLost(List.of("n3"), done), first);
+        AdminResult result = all.order(done -> first.cluster.seatCommands().declareLost(List.of("n3"), done), first);
 
         assertThat(result.done()).as(result.message()).isTrue();
         all.world.runFor(5 * SECOND);
@@ -162,7 +162,7 @@ class SeatOrdersTest {
         List<String> names = Seat.names(seats);
         List<String> staying =
                 names.stream().filter(name -> !name.equals(moved.name())).toList();
-        return all.order(done -> asked.cluster.changeSeats(names, seats, staying, done), asked);
+        return all.order(done -> asked.cluster.seatCommands().changeSeats(names, seats, staying, done), asked);
     }
 
     private static List<Seat> with(Seat moved, List<Seat> seats) {
@@ -177,7 +177,7 @@ class SeatOrdersTest {
         ToyNode left = all.nodes.getFirst();
         all.nodes.subList(1, 5).forEach(ToyNode::cutPower);
         all.world.runFor(5 * SECOND);
-        AdminResult result = all.order(done -> left.cluster.declareLost(List.of("n2"), done), left);
+        AdminResult result = all.order(done -> left.cluster.seatCommands().declareLost(List.of("n2"), done), left);
         assertThat(result.done()).isFalse();
         assertThat(result.message()).contains("n3, n4, n5");
     }
@@ -200,8 +200,8 @@ class SeatOrdersTest {
         var _ = listTheLastSeatElsewhereOnTheLeader(all);
         List<String> names = Seat.names(before);
 
-        AdminResult result =
-                all.order(done -> first.cluster.changeSeats(names, first.cluster.seats(), names, done), first);
+        AdminResult result = all.order(
+                done -> first.cluster.seatCommands().changeSeats(names, first.cluster.seats(), names, done), first);
 
         assertThat(result.done()).isTrue();
         all.world.runFor(2 * SECOND);
@@ -240,7 +240,7 @@ class SeatOrdersTest {
             all.world.after(SECOND, moved::start);
         }
 
-        assertThat(all.order(done -> first.cluster.changeSeats(seats, done), first)
+        assertThat(all.order(done -> first.cluster.seatCommands().changeSeats(seats, done), first)
                         .done())
                 .isTrue();
         all.world.runFor(2 * SECOND);
@@ -260,7 +260,7 @@ class SeatOrdersTest {
         moved.settings = ClusterSettings.defaults("n3", seats);
         all.world.after(10 * SECOND, moved::start);
 
-        assertThat(all.order(done -> first.cluster.changeSeats(seats, done), first)
+        assertThat(all.order(done -> first.cluster.seatCommands().changeSeats(seats, done), first)
                         .done())
                 .isTrue();
 

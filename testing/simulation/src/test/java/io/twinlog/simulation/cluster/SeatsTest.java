@@ -38,7 +38,7 @@ class SeatsTest {
         List<ToyNode> joiners = List.of(all.addNode(), all.addNode());
         List<ToyNode> next = List.of(old.getFirst(), joiners.getFirst(), joiners.getLast());
         ToyNode leader = all.leader();
-        leader.task.deliver(() -> leader.cluster.changeSeats(ToyCluster.seats(next), _ -> {}));
+        leader.task.deliver(() -> leader.cluster.seatCommands().changeSeats(ToyCluster.seats(next), _ -> {}));
         assertThat(all.world.runUntil(() -> all.world.trace().count(Coverage.SEATS_CHANGE_BEGUN) > 0, 5 * SECOND))
                 .isTrue();
         joiners.forEach(ToyNode::restart);
@@ -60,7 +60,7 @@ class SeatsTest {
         successor.start();
         all.world.runFor(5 * SECOND);
         ToyNode asked = all.nodes.getFirst();
-        assertThat(all.order(done -> asked.cluster.changeSeats(seats, done), asked)
+        assertThat(all.order(done -> asked.cluster.seatCommands().changeSeats(seats, done), asked)
                         .done())
                 .isTrue();
         all.expectAgreement(all.nodes);

@@ -143,7 +143,7 @@ final class ToyCluster {
     }
 
     AdminResult changeSeats(ToyNode at, List<ToyNode> seated) {
-        return order(done -> at.cluster.changeSeats(seats(seated), done), at);
+        return order(done -> at.cluster.seatCommands().changeSeats(seats(seated), done), at);
     }
 
     private Stream<ToyNode> leading() {

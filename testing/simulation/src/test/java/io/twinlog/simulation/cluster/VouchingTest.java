@@ -93,7 +93,7 @@ class VouchingTest {
         rebooted.start();
         all.world.runFor(5 * SECOND);
 
-        all.order(done -> rebooted.cluster.declareLost(names(List.of(lost)), done), rebooted);
+        all.order(done -> rebooted.cluster.seatCommands().declareLost(names(List.of(lost)), done), rebooted);
 
         all.expectAgreement(all.nodes.stream().filter(node -> node != lost).toList());
         assertThat(rebooted.epoch()).isEqualTo(1);
@@ -108,7 +108,7 @@ class VouchingTest {
         List<ToyNode> left = all.nodes.subList(0, 2);
         left.forEach(ToyNode::start);
         all.world.runFor(5 * SECOND);
-        all.order(done -> left.getFirst().cluster.declareLost(List.of("n3"), done), left.getFirst());
+        all.order(done -> left.getFirst().cluster.seatCommands().declareLost(List.of("n3"), done), left.getFirst());
         all.expectAgreement(left);
 
         assertThat(left.getFirst().epoch()).isGreaterThan(1_000_000);
