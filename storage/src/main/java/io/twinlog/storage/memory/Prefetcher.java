@@ -24,6 +24,7 @@ final class Prefetcher {
     private final MemoryTable[] tables = new MemoryTable[CAPACITY];
     private final RowKey[] keys = new RowKey[CAPACITY];
     private final int[] hashes = new int[CAPACITY];
+    private final boolean[] withValues = new boolean[CAPACITY];
     /** The block that each search has reached. */
     private final long[] places = new long[CAPACITY];
     /** The latch of the node that each search came through, 0 at a root, or {@link #UNCHECKED}. */
@@ -63,12 +64,13 @@ final class Prefetcher {
         this.hints = hints;
     }
 
-    void add(MemoryTable table, int hash, RowKey key) {
+    void add(MemoryTable table, int hash, RowKey key, boolean withValue) {
         if (count == CAPACITY) {
             run();
         }
         tables[count] = table;
         keys[count] = key;
+        withValues[count] = withValue;
         hashes[count++] = hash;
     }
 
@@ -137,7 +139,7 @@ final class Prefetcher {
             present += Long.signum(places[search]);
         }
         for (int i = 0; i < present; i++) {
-            warmer.addBlock(places[numbers[i]]);
+            warmer.addBlock(places[numbers[i]], withValues[numbers[i]]);
         }
         warmer.loadStarts();
         for (int i = 0; i < present; i++) {

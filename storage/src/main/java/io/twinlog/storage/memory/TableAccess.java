@@ -108,17 +108,22 @@ public final class TableAccess implements AutoCloseable {
         editor.forgetMerges();
     }
 
-    /** Appends the key's value to {@code out} and returns its length, {@link MemoryTable#ABSENT} or {@link #BUSY}. */
-    public int get(MemoryTable table, RowKey key, boolean forWrite, ByteSink out) {
+    /** Appends the key's value to {@code out}, if there is one, and returns its length, {@link MemoryTable#ABSENT} or {@link #BUSY}. */
+    public int get(MemoryTable table, RowKey key, boolean forWrite, @Nullable ByteSink out) {
         if (!open(table, table.hashOf(key), key, forWrite ? KeyCursor.WRITE : KeyCursor.READ)) {
             return BUSY;
         }
         long row = cursor.findRow(key.array(), key.offset(), key.length());
-        int length = row == 0
-                ? ABSENT
-                : InlineEntry.is(row) ? InlineEntry.appendValue(out) : RowLayout.appendValue(row, out);
+        int length = row == 0 ? ABSENT : readValue(row, out);
         cursor.close();
         return length;
+    }
+
+    private static int readValue(long row, @Nullable ByteSink out) {
+        if (InlineEntry.is(row)) {
+            return out == null ? InlineEntry.VALUE.length : InlineEntry.appendValue(out);
+        }
+        return out == null ? Block.valueLength(row) : RowLayout.appendValue(row, out);
     }
 
     /** Stores the row, and keeps its index entries. Appends the old value to {@code old}, and returns as {@link #get} does. */
@@ -311,8 +316,13 @@ public final class TableAccess implements AutoCloseable {
 
     /** Notes a key, or its first columns, for the next {@link #prefetch}. */
     public void willNeed(MemoryTable table, RowKey key) {
+        willNeed(table, key, true);
+    }
+
+    /** @param withValue false if only the row's existence will be asked for */
+    public void willNeed(MemoryTable table, RowKey key, boolean withValue) {
         checkReadable(table);
-        prefetcher.add(table, table.hashOf(key), key);
+        prefetcher.add(table, table.hashOf(key), key, withValue);
     }
 
     /**

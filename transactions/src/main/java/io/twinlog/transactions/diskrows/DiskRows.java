@@ -312,8 +312,8 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         }
 
         /** Notes a row for the next {@link #prefetch}. */
-        public void willNeed(int tableId, RowKey key) {
-            cache.willNeed(access, tableId, key);
+        public void willNeed(int tableId, RowKey key, boolean withValue) {
+            cache.willNeed(access, tableId, key, withValue);
         }
 
         /** Brings the noted rows, if they are in the row cache, into the processor's. */
@@ -327,12 +327,18 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
 
         /** Appends the row and returns its length, or {@link Writes#NONE} if there is none or it has to be fetched. */
         public int get(
-                int tableId, RowKey key, @Nullable FetchedRows fetched, List<FetchRequest> missed, ByteSink out) {
+                int tableId,
+                RowKey key,
+                @Nullable FetchedRows fetched,
+                List<FetchRequest> missed,
+                @Nullable ByteSink out) {
             int length = cache.get(access, tableId, key, out);
             if (length != RowCache.UNKNOWN) {
                 return length;
             }
-            return absentKeys.rulesOut(tableId, key) ? Writes.NONE : getUncached(tableId, key, fetched, missed, out);
+            return absentKeys.rulesOut(tableId, key)
+                    ? Writes.NONE
+                    : getUncached(tableId, key, fetched, missed, out == null ? new ByteSink(0) : out);
         }
 
         private int getUncached(

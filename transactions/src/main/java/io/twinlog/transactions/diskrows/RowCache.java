@@ -59,10 +59,10 @@ final class RowCache {
         this.budgetBytes = budgetBytes;
     }
 
-    void willNeed(TableAccess access, int tableId, RowKey key) {
+    void willNeed(TableAccess access, int tableId, RowKey key, boolean withValue) {
         Table table = tables.get(tableId);
         if (table != null) {
-            access.willNeed(table.rows, key);
+            access.willNeed(table.rows, key, withValue);
         }
     }
 
@@ -77,7 +77,7 @@ final class RowCache {
     }
 
     /** Appends the row and returns its length, or {@link Writes#NONE}, or {@link #UNKNOWN}. */
-    int get(TableAccess access, int tableId, RowKey key, ByteSink out) {
+    int get(TableAccess access, int tableId, RowKey key, @Nullable ByteSink out) {
         Table table = tables.get(tableId);
         int length = table == null ? MemoryTable.ABSENT : access.get(table.rows, key, false, out);
         return length == MemoryTable.ABSENT ? UNKNOWN : length == 0 ? Writes.NONE : length;

@@ -50,6 +50,9 @@ final class Compiler {
     /** The table of each step so far, by the step's number. It is null unless that is a row step. */
     private final List<@Nullable Table> rowTables = new ArrayList<>();
 
+    /** By the number of a row step. */
+    private final Map<Integer, RowAction.ValueUse> valueUses = new HashMap<>();
+
     private final List<KeyHints.Hint> hints = new ArrayList<>();
     private final List<CompiledKey> memoized = new ArrayList<>();
     private final Map<Integer, IndexMaintainer> indexes = new HashMap<>();
@@ -167,7 +170,9 @@ final class Compiler {
         ColumnValue[] keyColumns = new ColumnValue[table.keyColumns()];
         Arrays.setAll(keyColumns, slot -> required(table, table.columnAt(slot).name(), step.values(), "the key"));
         CompiledKey key = key(table, keyColumns);
-        hint(number, rows, key, takesHints() && dropsEntries(table, step));
+        RowAction.ValueUse use = new RowAction.ValueUse();
+        valueUses.put(number, use);
+        hint(number, rows, key, takesHints() && dropsEntries(table, step), step.writes() ? null : use);
         Step.RowOperation operation = step.operation();
         boolean setsColumns = step.writes() && operation != Step.RowOperation.DELETE;
         if (step.lease() != null && (!setsColumns || rows.onDisk())) {
@@ -192,6 +197,11 @@ final class Compiler {
         if (setsColumns && !rows.onDisk() && takesHints()) {
             hintNewEntries(table, keyColumns, columns);
         }
+        use.isRead |= !step.quiet()
+                || expect != null
+                || Redaction.isNeededFor(table)
+                || (step.writes()
+                        && !(RowAction.replaces(operation) && indexesOf(table).isEmpty()));
         return new RowAction(
                 number,
                 operation,
@@ -203,7 +213,8 @@ final class Compiler {
                 key,
                 newRow,
                 expect,
-                step.quiet());
+                step.quiet(),
+                use);
     }
 
     /** The refusal is one that clients retry by themselves, and the table is ready a disk commit later. */
@@ -240,9 +251,10 @@ final class Compiler {
         return hints.size() < KeyHints.MOST;
     }
 
-    private void hint(int step, TableRef table, CompiledKey key, boolean dropsEntries) {
+    private void hint(
+            int step, TableRef table, CompiledKey key, boolean dropsEntries, RowAction.@Nullable ValueUse use) {
         if (takesHints()) {
-            hints.add(new KeyHints.Hint(checks, step, table, key, dropsEntries));
+            hints.add(new KeyHints.Hint(checks, step, table, key, dropsEntries, use));
             schemaBytes += step == KeyHints.NO_STEP ? HINT_BYTES : 0;
         }
     }
@@ -265,7 +277,8 @@ final class Compiler {
                         KeyHints.NO_STEP,
                         TableRef.of(table, index),
                         key(entry.toArray(ColumnValue[]::new), null, false),
-                        false);
+                        false,
+                        null);
             }
         }
     }
@@ -298,7 +311,7 @@ final class Compiler {
                 bounds.after().length() > 0 ? after : bounds.from().length() > 0 ? bounds.from() : bounds.prefix();
         TableRef scanned = index == null ? TableRef.of(table) : TableRef.of(table, index);
         if (start.length() > 0 && !scanned.onDisk()) {
-            hint(number, scanned, start, false);
+            hint(number, scanned, start, false, null);
         }
         schemaBytes += index == null ? 0 : INDEX_BYTES;
         IndexedColumns indexed = index == null ? null : new IndexedColumns(table, index);
@@ -373,7 +386,7 @@ final class Compiler {
         Table table = schema.table(step.table());
         CompiledKey prefix = leading(table, table.definition().key(), step.prefix(), Map.of());
         if (prefix.length() > 0) {
-            hint(number, TableRef.of(table), prefix, false);
+            hint(number, TableRef.of(table), prefix, false, null);
         }
         Bounds bounds = new Bounds(
                 table, table.definition().ordered(), prefix, NO_COLUMNS, NO_COLUMNS, NO_COLUMNS, null, false);
@@ -459,6 +472,7 @@ final class Compiler {
                 if (table == null) {
                     throw bad(column.step(), "it returns no single row, so its columns cannot be used");
                 }
+                Objects.requireNonNull(valueUses.get(column.step())).isRead = true;
                 int slot = table.slotOf(column.column());
                 Operand.ColumnOf found =
                         new Operand.ColumnOf(column.step(), slot, table.keyColumns(), table.isAdded(slot));

@@ -39,7 +39,7 @@ record DeletePrefixAction(int step, TableRef rows, IndexMaintainer indexes, Boun
         for (int i = 0; i < keys.size(); i++) {
             RowKey key = keys.get(i);
             old.clear();
-            workspace.write(rows, key, null, old);
+            workspace.write(rows, key, null, indexes.isEmpty() ? null : old);
             indexes.update(workspace, key, old.array(), 0, old.size(), null);
         }
         return keys.size();

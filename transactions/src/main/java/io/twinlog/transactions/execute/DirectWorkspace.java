@@ -101,7 +101,7 @@ public final class DirectWorkspace extends WritingWorkspace {
     }
 
     @Override
-    int write(TableRef table, RowKey key, @Nullable ByteSink value, ByteSink old) {
+    int write(TableRef table, RowKey key, @Nullable ByteSink value, @Nullable ByteSink old) {
         if (table.onDisk()) {
             throw Suspended.NEEDS_LOCKS;
         }
@@ -110,9 +110,9 @@ public final class DirectWorkspace extends WritingWorkspace {
         int valueLength = value == null ? Writes.NONE : value.size();
         byte[] bytes = value == null ? key.array() : value.array();
         int oldLength = tables.write(access, table.id(), key, bytes, 0, valueLength, undo);
-        if (oldLength >= 0) {
+        if (oldLength >= 0 && old != null) {
             old.writeRaw(undo.array(), imageAt + Integer.BYTES, oldLength);
-        } else if (oldLength == TableAccess.BUSY || value == null) {
+        } else if (oldLength == TableAccess.BUSY || (oldLength < 0 && value == null)) {
             undo.truncate(imageAt);
             checkUnlocked(table, key);
             return unlatched(oldLength);

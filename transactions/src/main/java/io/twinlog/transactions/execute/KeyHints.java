@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that a program will probably look up, for {@link Lookahead}.
@@ -31,8 +32,19 @@ record KeyHints(Hint[] early, Hint[] sources, Hint[] dependent) {
      *
      * @param part how many checks come before its step. Steps are numbered from zero in each part.
      * @param dropsEntries whether the step is likely to delete index entries of the row that it finds
+     * @param use null unless the step is a get
      */
-    record Hint(int part, int step, TableRef table, CompiledKey key, boolean dropsEntries) {
+    record Hint(
+            int part,
+            int step,
+            TableRef table,
+            CompiledKey key,
+            boolean dropsEntries,
+            RowAction.@Nullable ValueUse use) {
+        boolean needsValue() {
+            return use == null || use.isRead;
+        }
+
         List<Operand> operands() {
             return Arrays.stream(key.columns()).map(column -> column.operand).toList();
         }

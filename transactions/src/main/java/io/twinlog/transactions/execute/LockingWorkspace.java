@@ -176,7 +176,7 @@ public final class LockingWorkspace extends WritingWorkspace {
     }
 
     @Override
-    int get(TableRef table, RowKey key, boolean forWrite, ByteSink out) {
+    int get(TableRef table, RowKey key, boolean forWrite, @Nullable ByteSink out) {
         byte[] exactKey = key.toByteArray();
         lock(table, Span.prefix(exactKey), forWrite);
         NavigableMap<byte[], Pending> written = pending.get(table);
@@ -184,7 +184,7 @@ public final class LockingWorkspace extends WritingWorkspace {
         if (own == null) {
             return super.get(table, key, forWrite, out);
         }
-        if (own.value != null) {
+        if (own.value != null && out != null) {
             out.writeRaw(own.value);
         }
         countRead(lengthOf(own.value));
@@ -254,7 +254,8 @@ public final class LockingWorkspace extends WritingWorkspace {
     }
 
     @Override
-    int write(TableRef table, RowKey key, @Nullable ByteSink value, ByteSink old) {
+    int write(TableRef table, RowKey key, @Nullable ByteSink value, @Nullable ByteSink wantedOld) {
+        ByteSink old = wantedOld == null ? new ByteSink(0) : wantedOld;
         int oldAt = old.size();
         int oldLength = get(table, key, true, old);
         keep(

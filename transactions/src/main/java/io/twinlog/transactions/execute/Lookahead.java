@@ -85,7 +85,7 @@ public final class Lookahead {
         for (KeyHints.Hint hint : hints) {
             RowKey key = hint.key().build(frame);
             if (hint.table().onDisk()) {
-                diskRows.willNeed(hint.table().id(), key);
+                diskRows.willNeed(hint.table().id(), key, hint.needsValue());
             } else if (hint.dropsEntries()) {
                 access.willWrite(tables.table(hint.table().id()), key, key.array(), 0, MemoryTable.ABSENT);
             } else {

@@ -31,8 +31,14 @@ record RowAction(
         CompiledKey key,
         @Nullable NewRow newRow,
         ColumnValue @Nullable [] expect,
-        boolean quiet)
+        boolean quiet,
+        ValueUse use)
         implements Action {
+    /** Whether anything reads the value that the step finds. That is known only once the later steps are compiled. */
+    static final class ValueUse {
+        boolean isRead;
+    }
+
     /** Whether the operation writes without regard to the row that is there. */
     static boolean replaces(Step.RowOperation operation) {
         return operation == Step.RowOperation.PUT
@@ -49,11 +55,12 @@ record RowAction(
         boolean written = replaces(operation);
         ByteSink value = written && newRow != null ? newRow.build(frame, workspace) : null;
         int oldAt = frame.memory.size();
+        ByteSink old = use.isRead ? frame.memory : null;
         int oldLength = written
-                ? workspace.write(rows, rowKey, value, frame.memory)
-                : workspace.get(rows, rowKey, operation != Step.RowOperation.GET, frame.memory);
+                ? workspace.write(rows, rowKey, value, old)
+                : workspace.get(rows, rowKey, operation != Step.RowOperation.GET, old);
         boolean existed = oldLength != Writes.NONE;
-        if (existed) {
+        if (existed && old != null) {
             oldLength = added == null ? oldLength : added.complete(frame.memory, oldAt);
             if (redacts) {
                 byte[] shown = frame.redact(table, frame.memory.copy(oldAt, oldLength), workspace);
@@ -61,6 +68,8 @@ record RowAction(
                 frame.memory.writeRaw(shown);
                 oldLength = shown.length;
             }
+        }
+        if (existed) {
             frame.found(step, rowKey, oldAt);
         }
         // A run with a miss is thrown away, and is better used to find the next ones.

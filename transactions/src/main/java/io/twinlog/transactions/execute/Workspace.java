@@ -254,8 +254,8 @@ public class Workspace {
         return state.schema();
     }
 
-    /** Appends the row's value and returns its length, or {@link Writes#NONE}. */
-    int get(TableRef table, RowKey key, boolean forWrite, ByteSink out) {
+    /** Appends the row's value to the sink, if there is one, and returns its length, or {@link Writes#NONE}. */
+    int get(TableRef table, RowKey key, boolean forWrite, @Nullable ByteSink out) {
         tables.quarantine().check(table);
         countKeys(key.length());
         int length = table.onDisk()
@@ -368,8 +368,8 @@ public class Workspace {
         }
     }
 
-    /** Puts, or deletes if the value is null. Appends the old value and returns its length, or {@link Writes#NONE}. */
-    int write(TableRef table, RowKey key, @Nullable ByteSink value, ByteSink old) {
+    /** Puts, or deletes if the value is null. Gives the old value as {@code get} does. */
+    int write(TableRef table, RowKey key, @Nullable ByteSink value, @Nullable ByteSink old) {
         throw readOnly();
     }
 
