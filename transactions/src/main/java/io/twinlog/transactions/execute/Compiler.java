@@ -197,7 +197,9 @@ final class Compiler {
         if (setsColumns && !rows.onDisk() && takesHints()) {
             hintNewEntries(table, keyColumns, columns);
         }
+        AddedColumns added = AddedColumns.of(table);
         use.isRead |= !step.quiet()
+                || added != null
                 || expect != null
                 || Redaction.isNeededFor(table)
                 || (step.writes()
@@ -208,7 +210,7 @@ final class Compiler {
                 table,
                 rows,
                 indexesOf(table),
-                AddedColumns.of(table),
+                added,
                 Redaction.isNeededFor(table),
                 key,
                 newRow,
