@@ -6,7 +6,11 @@
 
 **Cause.** To end them all in time, the process would have to refuse 330,000 calls a second. `OpenTransactions` rations its refusals, so that the event thread can serve the transactions that have begun.
 
-**Fix.** None. Two were tried, for two runs of 8 s each. Neither ended the late calls, and both stopped nearly all commits.
+**What is fixed.** On slower processors commits stopped altogether. The ration was for each pass of the event thread, so refused threads still filled the scheduler's queue, and the open transactions waited behind them for every trip. They also waited for the same monitor.
+Now at most 256 refused threads wait for a processor, and a caller that must queue takes no lock. In one run each on eight very busy cores, commits in time rose from 13 a second to 2,401, where 1,000 patient threads got 6,002 and 7,557.
+`CrowdTest.refusalsWaitUntilEarlierRefusedThreadsHaveRun` shows the limit.
+
+**The late refusals** have no fix. Two were tried, for two runs of 8 s each. Neither ended the late calls, and both stopped nearly all commits.
 
 | attempt | commits in time | slowest refusal |
 | --- | --- | --- |

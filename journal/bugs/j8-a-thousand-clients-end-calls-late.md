@@ -18,6 +18,8 @@ In the worst run the event threads spent most of their busy time in sockets' wri
 | 102 | the same | 181 ms |
 | 502 | 2 of those | 737 ms |
 
+During the work on 0.6.0 that was repeated once, with three nodes and few tables, on eight busy cores. The latest call ended 33 ms past its deadline.
+
 **Test.** `SharedThreadTest`, which is expected to fail.
 
 **Cost.** Nothing yet.
