@@ -18,6 +18,7 @@ import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
 import io.twinlog.client.Watch;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.Value;
@@ -35,7 +36,7 @@ import java.util.stream.IntStream;
 
 /**
  * The wave's mix of admissions, releases and subscriptions, flat out, by hand-written programs and through the registry in turn.
- * Takes a cluster's addresses, the seconds of a run, and the devices.
+ * Takes a cluster's addresses, the seconds of a run, the devices, and the process IDs of the nodes.
  */
 final class WaveBenchmark {
     private static final int BROKERS = 9;
@@ -77,12 +78,16 @@ final class WaveBenchmark {
         List<Twinlog> clients = IntStream.range(0, BROKERS)
                 .mapToObj(number -> Twinlog.connect(arguments[0]))
                 .toList();
+        List<ProcessHandle> processes = new ArrayList<>(List.of(ProcessHandle.current()));
+        for (int i = 3; i < arguments.length; i++) {
+            processes.add(ProcessHandle.of(Long.parseLong(arguments[i])).orElseThrow());
+        }
         addUsers(clients.get(0));
         for (int round = 0; round <= 3; round++) {
             for (Way way : Way.values()) {
-                long rate = new WaveBenchmark()
-                        .run(clients, way, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
-                System.out.printf("%s%s: %d tx/s%n", round == 0 ? "warm-up " : "", way, rate);
+                String figures = new WaveBenchmark()
+                        .run(clients, way, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]), processes);
+                System.out.printf("%s%s: %s%n", round == 0 ? "warm-up " : "", way, figures);
             }
         }
     }
@@ -100,7 +105,7 @@ final class WaveBenchmark {
         }
     }
 
-    private long run(List<Twinlog> clients, Way way, int seconds, int devices) throws InterruptedException {
+    private String run(List<Twinlog> clients, Way way, int seconds, int devices, List<ProcessHandle> processes) throws InterruptedException {
         Twinlog db = clients.get(0);
         db.tables()
                 .create(memoryTable("r_connections")
@@ -126,9 +131,11 @@ final class WaveBenchmark {
                 .toList();
         lanes.forEach(Lane::next);
         Thread.sleep(1000L * seconds / 2);
+        long[] nanosBefore = cpuNanos(processes);
         long before = done.sum();
         Thread.sleep(1000L * seconds);
-        long rate = (done.sum() - before) / seconds;
+        long count = done.sum() - before;
+        long[] nanos = cpuNanos(processes);
         stopped = true;
 
         long live = lanes.stream().mapToLong(lane -> lane.liveAtEnd.join()).sum();
@@ -138,9 +145,18 @@ final class WaveBenchmark {
         require(way == Way.BY_HAND || told.sum() == takeovers.sum(), "a loser was not told");
         db.tables().drop("r_connections");
         db.tables().drop("r_subscriptions");
-        db.tables().drop("r_clients");
         brokers.forEach(Broker::close);
-        return rate;
+        db.tables().drop("r_clients");
+        return count / seconds + " tx/s; us of CPU in the brokers and each node: "
+                + IntStream.range(0, nanos.length)
+                        .mapToObj(i -> String.format("%.2f", (nanos[i] - nanosBefore[i]) / 1e3 / count))
+                        .toList();
+    }
+
+    private static long[] cpuNanos(List<ProcessHandle> processes) {
+        return processes.stream()
+                .mapToLong(process -> process.info().totalCpuDuration().orElseThrow().toNanos())
+                .toArray();
     }
 
     private static void require(boolean holds, String otherwise) {
@@ -259,7 +275,12 @@ final class WaveBenchmark {
         public void admit(String clientId, String user, Lane lane) {
             var unused = registry.admitAsync(clientId, Arguments.of(user).add(FILLER), listener)
                     .whenComplete((admission, error) -> {
-                        if (error != null) {
+                        if (error instanceof TwinlogException.Refused && !stopped) {
+                            // A cold process can delay a takeover for so long that its device must try again.
+                            admit(clientId, user, lane);
+                        } else if (error instanceof TwinlogException.Refused) {
+                            lane.next();
+                        } else if (error != null) {
                             lane.onDone(error);
                         } else {
                             lane.onAdmitted(
