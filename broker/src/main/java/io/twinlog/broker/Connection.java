@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>{@link Broker#admit} takes it through all its steps. A broker with checks of its own starts from {@link Broker#connect}, and
  * waits for {@link #checked}, {@link #takeId} and {@link #recordSession} in turn.
  */
-public final class Connection extends Chain<Connection> {
+public final class Connection {
     private static final CompletableFuture<?> DONE = CompletableFuture.completedFuture(true);
 
     private final Broker broker;
@@ -51,6 +51,9 @@ public final class Connection extends Chain<Connection> {
     private volatile Sessions.Holders sessions = Sessions.Holders.NONE;
 
     // The rest is guarded by this object.
+    /** Belongs to {@link Kicks}. */
+    int slotAmongKickable;
+
     private Map<Subject, ConnectionCounts.Place> places = Map.of();
     private boolean hasAskedForId;
     private boolean isClosed;

@@ -1,5 +1,10 @@
 package io.twinlog.broker;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.Objects;
+import java.util.stream.Stream;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.Terms.compare;
@@ -22,7 +27,6 @@ import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.registry.Standing;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -43,11 +47,15 @@ final class Kicks {
     private final Twinlog db;
     private final String table;
     private final Map<String, Version> kicked = new ConcurrentHashMap<>();
-    /** The first of a {@link Chain} for each client ID. Its links are touched only within the map's own computations. */
-    private final Map<String, Connection> connections = new ConcurrentHashMap<>();
+    private final HashedSlots<Connection> connections = new HashedSlots<>();
+    /** The client IDs of the kicks that await a search. One search serves all that have gathered. */
+    private final Queue<String> unsought = new ConcurrentLinkedQueue<>();
+
+    private final Executor searches;
 
     Kicks(Twinlog db, String tables) {
         this.db = db;
+        this.searches = db.threads().newListenerQueue();
         this.table = definition(tables).name();
     }
 
@@ -105,12 +113,19 @@ final class Kicks {
     private void note(Row kick) {
         String clientId = kick.getString("client");
         kicked.merge(clientId, versionIn(kick), BinaryOperator.maxBy(Version::compareTo));
-        List<Connection> ofClient = new ArrayList<>();
-        connections.computeIfPresent(clientId, (id, all) -> {
-            ofClient.addAll(Chain.copy(all));
-            return all;
-        });
-        ofClient.forEach(this::check);
+        unsought.add(clientId);
+        searches.execute(this::search);
+    }
+
+    private void search() {
+        int[] hashes = Stream.generate(unsought::poll)
+                .takeWhile(Objects::nonNull)
+                .mapToInt(String::hashCode)
+                .sorted()
+                .toArray();
+        if (hashes.length > 0) {
+            connections.withAnyOf(hashes).forEach(this::check);
+        }
     }
 
     /** A row that somebody else has written may have none. */
@@ -129,7 +144,7 @@ final class Kicks {
 
     /** {@link #check} it next, since its kick may have come first. */
     void follow(Connection admitted) {
-        connections.compute(admitted.clientId(), (id, older) -> Chain.add(older, admitted));
+        admitted.slotAmongKickable = connections.add(admitted, admitted.clientId().hashCode());
     }
 
     void check(Connection admitted) {
@@ -139,7 +154,7 @@ final class Kicks {
     }
 
     void forget(Connection released) {
-        connections.computeIfPresent(released.clientId(), (id, all) -> Chain.remove(all, released));
+        connections.remove(released.slotAmongKickable);
     }
 
     /** If this fails, the record stays until its time is up. */

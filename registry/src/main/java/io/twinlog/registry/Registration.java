@@ -34,7 +34,10 @@ public final class Registration {
     /** Whether it wanted its ID only if that was free. */
     private final boolean yields;
 
-    private final @Nullable Claimant claimant;
+    // Its claimant, if it has one.
+    private final @Nullable String user;
+    private final boolean isEntitled;
+
     private final Listener listener;
     /** The caller's, if putting its rows back needs them. */
     private final byte @Nullable [] kept;
@@ -92,7 +95,8 @@ public final class Registration {
         this.registry = registry;
         this.clientId = clientId;
         this.yields = yields;
-        this.claimant = claimant;
+        this.user = claimant == null ? null : claimant.user();
+        this.isEntitled = claimant != null && claimant.isEntitled();
         this.listener = listener;
         this.kept = registry.keepsArguments ? arguments : null;
         this.term = registry.term();
@@ -108,6 +112,7 @@ public final class Registration {
     }
 
     public synchronized Standing standing() {
+        Claimant claimant = user == null ? null : new Claimant(user, isEntitled);
         return new Standing(clientId, connection(), new Version(admittedInEpoch, admittedAtPosition), yields, claimant);
     }
 
@@ -167,8 +172,8 @@ public final class Registration {
                 .add(number % Programs.SLOTS + (leavesCleanUp ? Programs.SLOTS : 0))
                 .add(seen)
                 .add(beganByOrAdmittedAt)
-                .add(claimant == null ? Value.NULL : Value.of(claimant.user()))
-                .add(claimant == null ? Value.NULL : rank(yields || !claimant.isEntitled()));
+                .add(user == null ? Value.NULL : Value.of(user))
+                .add(user == null ? Value.NULL : rank(yields || !isEntitled));
     }
 
     private Value rank(boolean yielding) {

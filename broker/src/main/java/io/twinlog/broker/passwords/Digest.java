@@ -1,5 +1,7 @@
 package io.twinlog.broker.passwords;
 
+import java.util.Map;
+import java.util.EnumMap;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Locale;
@@ -14,6 +16,9 @@ enum Digest {
     SHA256("SHA-256", 32),
     SHA384("SHA-384", 48),
     SHA512("SHA-512", 64);
+
+    private static final ThreadLocal<Map<Digest, MessageDigest>> OF_THREAD =
+ ThreadLocal.withInitial(() -> new EnumMap<>(Digest.class));
 
     private final String algorithm;
     private final String label = name().toLowerCase(Locale.ROOT);
@@ -30,6 +35,13 @@ enum Digest {
 
     String label() {
         return label;
+    }
+
+    /** The calling thread's own, and empty. Finish with it before the next call. */
+    MessageDigest reused() {
+        MessageDigest own = OF_THREAD.get().computeIfAbsent(this, Digest::create);
+        own.reset();
+        return own;
     }
 
     MessageDigest create() {

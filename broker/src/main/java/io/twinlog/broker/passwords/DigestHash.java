@@ -34,7 +34,7 @@ record DigestHash(Digest digest, String text) implements PasswordHash {
         int prefix = text.indexOf(':') + 1;
         int suffix = text.indexOf(':', prefix) + 1;
         int hash = text.length() - 2 * digest.bytes;
-        MessageDigest sum = digest.create();
+        MessageDigest sum = digest.reused();
         sum.update(salt(prefix, suffix));
         sum.update(password);
         return HashFields.isEqual(sum.digest(salt(suffix, hash)), text.substring(hash));

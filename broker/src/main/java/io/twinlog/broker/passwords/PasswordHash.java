@@ -41,7 +41,7 @@ public sealed interface PasswordHash permits DigestHash, Pbkdf2Hash, BcryptHash,
 
     /** Stands for a password as the key of a map, whose comparisons take a time that could betray it. */
     static String fingerprint(byte[] password) {
-        return HexFormat.of().formatHex(Digest.SHA256.create().digest(password));
+        return HexFormat.of().formatHex(Digest.SHA256.reused().digest(password));
     }
 
     String text();

@@ -106,6 +106,13 @@ public final class Json {
     }
 
     private static void requireUtf8(byte[] bytes) throws CharacterCodingException {
+        int bits = 0;
+        for (byte each : bytes) {
+            bits |= each;
+        }
+        if (bits >= 0) {
+            return;
+        }
         CharsetDecoder decoder = UTF_8.newDecoder();
         ByteBuffer in = ByteBuffer.wrap(bytes);
         CharBuffer scratch = CharBuffer.allocate(Math.min(bytes.length + 2, 4096));
