@@ -1,10 +1,5 @@
 package io.twinlog.broker;
 
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
-import java.util.Objects;
-import java.util.stream.Stream;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.Terms.compare;
@@ -29,9 +24,14 @@ import io.twinlog.registry.Standing;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,7 +144,8 @@ final class Kicks {
 
     /** {@link #check} it next, since its kick may have come first. */
     void follow(Connection admitted) {
-        admitted.slotAmongKickable = connections.add(admitted, admitted.clientId().hashCode());
+        admitted.slotAmongKickable =
+                connections.add(admitted, admitted.clientId().hashCode());
     }
 
     void check(Connection admitted) {

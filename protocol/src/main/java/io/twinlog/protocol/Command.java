@@ -75,7 +75,7 @@ public sealed interface Command {
      * Starts a stream of {@link Reply.Changes} that carry this call's sequence number. The answer's version is where
      * the stream starts, and its result a {@link WatchTarget}.
      *
-     * @param prefix leading key columns, or none
+     * @param prefix leading key columns, or none; or that of {@link ReplacedRows}
      * @param after null for changes after every transaction acknowledged before this call
      */
     record Watch(String table, List<Value> prefix, @Nullable Version after) implements Local {}

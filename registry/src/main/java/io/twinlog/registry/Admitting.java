@@ -74,6 +74,7 @@ final class Admitting {
 
     private void send() {
         Registration registration = new Registration(registry, clientId, yields, claimant, listener, arguments);
+        registration.isMarked = !leavesCleanUp && registry.watchesReplacedRows();
         TwinlogException end = registry.enrol(registration);
         if (end != null) {
             outcome.completeExceptionally(end);

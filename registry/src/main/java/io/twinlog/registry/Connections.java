@@ -55,14 +55,16 @@ final class Connections {
         if (registration.resumedId != null) {
             return registration.resumedId;
         }
-        return prefix + Long.toString(registration.number, RADIX) + ":" + Integer.toString(registration.place, RADIX);
+        return (registration.isMarked ? Programs.MARK : "") + prefix + Long.toString(registration.number, RADIX) + ":"
+                + Integer.toString(registration.place, RADIX);
     }
 
     /** Null if the connection is gone, or belonged to an earlier broker of the same name. */
     @Nullable
     synchronized Registration find(String id) {
-        Registration found =
-                id.startsWith(prefix) ? at(Integer.parseInt(id, id.lastIndexOf(':') + 1, id.length(), RADIX)) : null;
+        Registration found = id.startsWith(prefix, id.startsWith(Programs.MARK) ? Programs.MARK.length() : 0)
+                ? at(Integer.parseInt(id, id.lastIndexOf(':') + 1, id.length(), RADIX))
+                : null;
         return found != null && idOf(found).equals(id) ? found : resumed.get(id);
     }
 

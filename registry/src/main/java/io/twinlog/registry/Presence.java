@@ -8,6 +8,7 @@ import io.twinlog.client.TwinlogException;
 import io.twinlog.client.Watch;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.ReplacedRows;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
@@ -40,6 +41,9 @@ final class Presence {
 
     /** How long a token may be refused before the rights count as revoked. Its successor may be on its way to the file. */
     private static final long TOKEN_PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** Once it is set, no term begins without that watch. */
+    volatile boolean watchesReplacedRows;
 
     private final Twinlog db;
     private final Programs programs;
@@ -90,10 +94,41 @@ final class Presence {
         Watches next = new Watches();
         watches = next;
         return createTables(create)
-                // The first is only to hear of a drop.
-                .thenCompose(created -> next.add(programs.clients, event -> {}))
-                .thenCompose(watching -> next.add(programs.notices, this::onEvent))
+                .thenCompose(created -> watchClients(next))
+                .thenCompose(watching ->
+                        next.add(programs.notices, List.of(Value.of(broker)), event -> onEvent(event, this::onNotice)))
                 .whenComplete((watching, error) -> next.onStarted(error == null));
+    }
+
+    /** Below feature level 5 it watches them only to hear of a drop. */
+    private CompletableFuture<Boolean> watchClients(Watches next) {
+        return next.add(
+                        programs.clients,
+                        new ReplacedRows("broker", broker).toPrefix(),
+                        event -> onEvent(event, this::onReplaced))
+                .thenApply(watching -> {
+                    watchesReplacedRows = true;
+                    return true;
+                })
+                .exceptionallyCompose(error -> {
+                    if (!hasCode(error, ErrorCode.BAD_REQUEST)) {
+                        return CompletableFuture.failedFuture(error);
+                    }
+                    return watchesReplacedRows
+                            ? CompletableFuture.failedFuture(lackOfLevel())
+                            : next.add(programs.clients, List.of(Value.of(broker)), event -> {});
+                });
+    }
+
+    static TwinlogException lackOfLevel() {
+        return TwinlogException.of(ErrorCode.UNAVAILABLE, "a node has not yet learned of feature level 5");
+    }
+
+    /** Replaces the watches, unless that is under way. */
+    synchronized void renewWatches() {
+        if (watches != null && watches.started) {
+            watches.onEnded();
+        }
     }
 
     CompletableFuture<Boolean> createTables(Function<TableDefinition, CompletableFuture<?>> create) {
@@ -113,8 +148,8 @@ final class Presence {
             return db.tables()
                     .changeAsync(programs.clients, programs.addedColumns)
                     .thenApply(added -> true)
-                    .exceptionallyCompose(
-                            error -> CompletableFuture.failedFuture(isForbidden(error) ? lackOfColumns() : error));
+                    .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                            hasCode(error, ErrorCode.FORBIDDEN) ? lackOfColumns() : error));
         });
     }
 
@@ -134,9 +169,8 @@ final class Presence {
                 .allMatch(added -> clients.definition().columns().contains(added.column()));
     }
 
-    private static boolean isForbidden(Throwable error) {
-        return TwinlogException.unwrap(error) instanceof TwinlogException failure
-                && failure.code() == ErrorCode.FORBIDDEN;
+    private static boolean hasCode(Throwable error, ErrorCode code) {
+        return TwinlogException.unwrap(error) instanceof TwinlogException failure && failure.code() == code;
     }
 
     private void onLease(Lease lease) {
@@ -151,19 +185,28 @@ final class Presence {
     }
 
     /** A reset needs nothing here, since it also ends the lease. */
-    private void onEvent(WatchEvent event) {
+    private void onEvent(WatchEvent event, Consumer<WatchEvent.Change> onChange) {
         if (event instanceof WatchEvent.Changes batch) {
-            for (WatchEvent.Change change : batch.changes()) {
-                Row notice = change.newRow();
-                if (notice != null) {
-                    events.onNotice(
-                            notice.getString("connection"),
-                            notice.getBoolean("isQuestion"),
-                            notice.getLong("slot") < Programs.SLOTS);
-                }
-            }
+            batch.changes().forEach(onChange);
         } else if (event instanceof WatchEvent.Gap) {
             afterMissedNotices();
+        }
+    }
+
+    private void onNotice(WatchEvent.Change change) {
+        Row notice = change.newRow();
+        if (notice != null) {
+            events.onNotice(
+                    notice.getString("connection"),
+                    notice.getBoolean("isQuestion"),
+                    notice.getLong("slot") < Programs.SLOTS);
+        }
+    }
+
+    private void onReplaced(WatchEvent.Change change) {
+        Row before = Objects.requireNonNull(change.oldRow());
+        if (Programs.isSilentTakeover(before, change.row())) {
+            events.onNotice(before.getString("connection"), false, true);
         }
     }
 
@@ -197,7 +240,7 @@ final class Presence {
     /** Somebody else may create it. The watch then tells a missing table from revoked rights. */
     private CompletableFuture<?> createIfAllowed(TableDefinition table) {
         return db.tables().createAsync(table).thenApply(created -> true).exceptionallyCompose(error -> {
-            if (isForbidden(error)) {
+            if (hasCode(error, ErrorCode.FORBIDDEN)) {
                 warnOnce(table);
                 return CompletableFuture.completedFuture(false);
             }
@@ -253,8 +296,8 @@ final class Presence {
         private boolean started;
         private boolean over;
 
-        CompletableFuture<Boolean> add(String table, Consumer<WatchEvent> listener) {
-            return db.watchAsync(table, List.of(Value.of(broker)), null, event -> {
+        CompletableFuture<Boolean> add(String table, List<Value> prefix, Consumer<WatchEvent> listener) {
+            return db.watchAsync(table, prefix, null, event -> {
                         if (event instanceof WatchEvent.Ended) {
                             onEnded();
                         } else {

@@ -18,11 +18,13 @@ import static io.twinlog.protocol.program.Condition.Relation.LT;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
+import io.twinlog.client.Row;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.ReplacedRows;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
@@ -47,10 +49,16 @@ import java.util.function.BiFunction;
  * <p>A takeover leaves a notice for the loser's broker, in the same transaction. Only the watch on the notices matters, so
  * they overwrite each other in a fixed number of slots and need no clearing. A takeover that is too large with the loser's clean-up
  * leaves that out, and says so by a slot past {@link #SLOTS}.
+ *
+ * <p>The usual takeover needs no notice. A broker that watches its {@link ReplacedRows} says so by a {@link #MARK} on its connections'
+ * IDs. An admission with that mark leaves no notice for a loser with it, whose broker {@linkplain #isSilentTakeover sees the write}.
  */
 final class Programs {
     /** Enough that takeovers at one broker rarely meet on a row. */
     static final int SLOTS = 256;
+
+    /** Any other ID begins with a digit, and so is less. */
+    static final String MARK = "w";
 
     /** The reason with which putting a row back is aborted. */
     static final String TAKEN = "a later connection has the client ID";
@@ -101,7 +109,10 @@ final class Programs {
                             () -> steps.abort(YIELDS));
                 }
                 putAndQuestion.add(0, claim(steps, with("admittedAt", Claim.ADMITTED_AT)));
-                steps.when(taken, () -> displace(steps, present));
+                steps.when(taken, () -> {
+                    notice(steps, present, false).quiet();
+                    cleanUpAfter(steps, present);
+                });
                 rows.accept(steps, CLAIM);
             };
             steps.when(
@@ -185,7 +196,12 @@ final class Programs {
                             .update(clients, ID.and("since", Claim.BEGAN_BY))
                             .lease(CLAIM.lease())
                             .quiet());
-            displace(admission, admitted);
+            admission.when(
+                    any(
+                            compare(admitted.column("connection"), LT, value(MARK)),
+                            compare(CLAIM.connection(), LT, value(MARK))),
+                    () -> notice(admission, admitted, false).quiet());
+            cleanUpAfter(admission, admitted);
         });
         rows.accept(admission, CLAIM);
         admit = new Admit(admission.prepare(), admitted);
@@ -283,8 +299,17 @@ final class Programs {
         return not(any(equal(user, Claim.USER), equal(user, NULL), equal(Claim.USER, NULL)));
     }
 
-    private void displace(Steps steps, RowStep loser) {
-        notice(steps, loser, false).quiet();
+    /** Whether this change of a client's row was an admission that left no notice. Such a one has cleaned up after the loser. */
+    static boolean isSilentTakeover(Row before, Row after) {
+        return before.value("connection") instanceof Value.Text loser
+                && after.value("connection") instanceof Value.Text winner
+                && loser.value().startsWith(MARK)
+                && winner.value().startsWith(MARK)
+                && !loser.equals(winner)
+                && after.value("admittedAt").equals(Rank.NOT_YET_KNOWN);
+    }
+
+    private void cleanUpAfter(Steps steps, RowStep loser) {
         steps.when(compare(Claim.SLOT, LT, value(SLOTS)), () -> cleanUp.accept(steps, loser.column("connection")));
     }
 

@@ -46,6 +46,9 @@ public final class Registration {
     long number;
     int place;
 
+    /** Whether its ID has the {@link Programs#MARK}. It is set before anybody has that ID. */
+    boolean isMarked;
+
     /** The ID that its admission gave it, if it was resumed. */
     @Nullable
     String resumedId;

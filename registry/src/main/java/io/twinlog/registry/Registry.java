@@ -181,6 +181,10 @@ public final class Registry implements AutoCloseable {
      * @param arguments those of its admission
      */
     public CompletableFuture<Registration> resumeAsync(Standing standing, Arguments arguments, Listener listener) {
+        if (standing.connection().startsWith(Programs.MARK) && !watchesReplacedRows() && !isClosed()) {
+            presence.renewWatches();
+            return CompletableFuture.failedFuture(Presence.lackOfLevel());
+        }
         Registration resumed = new Registration(
                 this, standing.clientId(), standing.wantedAFreeId(), standing.claimant(), listener, arguments.encode());
         resumed.resumedId = standing.connection();
@@ -276,6 +280,10 @@ public final class Registry implements AutoCloseable {
 
     boolean isClosed() {
         return end.get() != null;
+    }
+
+    boolean watchesReplacedRows() {
+        return presence.watchesReplacedRows;
     }
 
     Term term() {

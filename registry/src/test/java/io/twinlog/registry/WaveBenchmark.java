@@ -105,7 +105,8 @@ final class WaveBenchmark {
         }
     }
 
-    private String run(List<Twinlog> clients, Way way, int seconds, int devices, List<ProcessHandle> processes) throws InterruptedException {
+    private String run(List<Twinlog> clients, Way way, int seconds, int devices, List<ProcessHandle> processes)
+            throws InterruptedException {
         Twinlog db = clients.get(0);
         db.tables()
                 .create(memoryTable("r_connections")
@@ -155,7 +156,8 @@ final class WaveBenchmark {
 
     private static long[] cpuNanos(List<ProcessHandle> processes) {
         return processes.stream()
-                .mapToLong(process -> process.info().totalCpuDuration().orElseThrow().toNanos())
+                .mapToLong(process ->
+                        process.info().totalCpuDuration().orElseThrow().toNanos())
                 .toArray();
     }
 

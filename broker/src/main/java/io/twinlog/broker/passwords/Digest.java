@@ -1,10 +1,10 @@
 package io.twinlog.broker.passwords;
 
-import java.util.Map;
-import java.util.EnumMap;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.util.EnumMap;
 import java.util.Locale;
+import java.util.Map;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -18,7 +18,7 @@ enum Digest {
     SHA512("SHA-512", 64);
 
     private static final ThreadLocal<Map<Digest, MessageDigest>> OF_THREAD =
- ThreadLocal.withInitial(() -> new EnumMap<>(Digest.class));
+            ThreadLocal.withInitial(() -> new EnumMap<>(Digest.class));
 
     private final String algorithm;
     private final String label = name().toLowerCase(Locale.ROOT);

@@ -4,6 +4,8 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Storage;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Values;
 import io.twinlog.transactions.state.Invalidation;
 import io.twinlog.transactions.state.MemoryEntry;
 import io.twinlog.transactions.state.OldRows;
@@ -42,6 +44,9 @@ final class WatchIndex {
         final Map<Prefix, WatchGroup> groups = new LinkedHashMap<>();
 
         final Int2IntCounterMap groupsOfLength = new Int2IntCounterMap(0);
+
+        /** The watches of replaced rows, by column and value. */
+        final Int2ObjectHashMap<Map<Prefix, WatchGroup>> ofReplaced = new Int2ObjectHashMap<>();
     }
 
     /** Part of an array, compared by its bytes. */
@@ -77,14 +82,18 @@ final class WatchIndex {
         List<WatchStream> all = new ArrayList<>();
         for (Prefixes prefixes : tables.values()) {
             prefixes.groups.values().forEach(group -> all.addAll(group.watches));
+            prefixes.ofReplaced
+                    .values()
+                    .forEach(byValue -> byValue.values().forEach(group -> all.addAll(group.watches)));
         }
         return all;
     }
 
     void add(WatchStream watch) {
         Prefixes prefixes = tables.computeIfAbsent(watch.table.id(), (int _) -> new Prefixes());
-        WatchGroup group = prefixes.groups.computeIfAbsent(new Prefix(watch), _ -> new WatchGroup());
-        if (group.watches.isEmpty()) {
+        Map<Prefix, WatchGroup> groups = groupsFor(watch, prefixes);
+        WatchGroup group = groups.computeIfAbsent(new Prefix(watch), _ -> new WatchGroup());
+        if (group.watches.isEmpty() && watch.column == WatchStream.BY_KEY) {
             prefixes.groupsOfLength.incrementAndGet(watch.prefix.length);
         }
         group.watches.add(watch);
@@ -92,14 +101,23 @@ final class WatchIndex {
 
     void remove(WatchStream watch) {
         Prefixes prefixes = Objects.requireNonNull(tables.get(watch.table.id()));
-        WatchGroup left = prefixes.groups.computeIfPresent(
+        Map<Prefix, WatchGroup> groups = groupsFor(watch, prefixes);
+        WatchGroup left = groups.computeIfPresent(
                 new Prefix(watch), (_, group) -> group.watches.remove(watch) && group.watches.isEmpty() ? null : group);
-        if (left == null) {
+        if (left == null && watch.column == WatchStream.BY_KEY) {
             prefixes.groupsOfLength.decrementAndGet(watch.prefix.length);
+        } else if (groups.isEmpty()) {
+            prefixes.ofReplaced.remove(watch.column);
         }
-        if (prefixes.groups.isEmpty()) {
+        if (prefixes.groups.isEmpty() && prefixes.ofReplaced.isEmpty()) {
             tables.remove(watch.table.id());
         }
+    }
+
+    private static Map<Prefix, WatchGroup> groupsFor(WatchStream watch, Prefixes prefixes) {
+        return watch.column == WatchStream.BY_KEY
+                ? prefixes.groups
+                : prefixes.ofReplaced.computeIfAbsent(watch.column, (int _) -> new LinkedHashMap<>());
     }
 
     /** @param oldRows is asked only if a watched row of a memory table has changed */
@@ -110,7 +128,12 @@ final class WatchIndex {
             for (Writes write = record.writes(); write.next(); decoder.pass(write)) {
                 Prefixes prefixes = tables.get(write.tableId());
                 if (prefixes != null) {
-                    collect(record, write, decoder, prefixes, news);
+                    if (!prefixes.groups.isEmpty()) {
+                        collect(record, write, decoder, prefixes, news);
+                    }
+                    if (!prefixes.ofReplaced.isEmpty() && write.valueLength() != Writes.NONE) {
+                        collectReplaced(record, write, decoder, prefixes, news);
+                    }
                 } else if (write.tableId() == TableRef.NOTES.id()) {
                     collectInvalidation(record, write, news);
                 }
@@ -149,6 +172,23 @@ final class WatchIndex {
         }
     }
 
+    private static void collectReplaced(
+            MemoryEntry record, Writes write, Decoder decoder, Prefixes prefixes, News news) {
+        ByteSource old = decoder.oldImage();
+        int length = old.readInt();
+        if (length == Writes.NONE) {
+            return;
+        }
+        prefixes.ofReplaced.forEachInt((column, groups) -> {
+            int start = StoredRow.columnStartIfAny(old.array(), old.position(), length, column);
+            WatchGroup group =
+                    start < 0 ? null : groups.get(new Prefix(old.array(), start, Values.end(old.array(), start)));
+            if (group != null) {
+                news.changes.computeIfAbsent(group, _ -> new ArrayList<>()).add(decoder.decode(record, write));
+            }
+        });
+    }
+
     /** Pairs an entry's writes with the rows that they replaced, which it reads only as far as it must. */
     private static final class Decoder {
         /** A write to a disk table carries its own old row. */
@@ -169,7 +209,7 @@ final class WatchIndex {
         }
 
         Reply.Change decode(MemoryEntry record, Writes write) {
-            byte[] oldValue = write.oldValue(write.onDisk() ? NO_OLD_ROWS : seekOldRow());
+            byte[] oldValue = write.oldValue(write.onDisk() ? NO_OLD_ROWS : oldImage());
             byte[] value = write.value();
             return new Reply.Change(
                     record.position(),
@@ -181,13 +221,15 @@ final class WatchIndex {
                     record.timeMillis() == 0 ? 0 : record.diskIndex());
         }
 
-        private ByteSource seekOldRow() {
+        /** The present write's old row, after its length. */
+        ByteSource oldImage() {
             OldRows rows = oldRows == null ? source.get() : oldRows;
             oldRows = rows;
             while (imagesRead < image) {
                 rows.skip(imagesRead++);
             }
-            return rows.shareOf(imagesRead++);
+            ByteSource share = rows.shareOf(image);
+            return new ByteSource(share.array(), share.position(), share.remaining());
         }
     }
 }

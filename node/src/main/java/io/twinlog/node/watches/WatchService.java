@@ -2,11 +2,13 @@ package io.twinlog.node.watches;
 
 import io.twinlog.cluster.Logs;
 import io.twinlog.ports.Clock;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.ReplacedRows;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
@@ -25,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -44,6 +47,7 @@ public final class WatchService implements AutoCloseable {
     /** The most watches fit while their prefixes average 128 bytes. */
     private static final long MOST_HEAP_BYTES = 20 << 20;
 
+    private final Logs logs;
     private final Freshness freshness;
     private final ChangeHistory history;
     private final Supplier<MemoryState> memory;
@@ -62,6 +66,7 @@ public final class WatchService implements AutoCloseable {
     /** @param whenCurrent runs an action once this node has applied all that was acknowledged until now, or never */
     public WatchService(
             Logs logs, Clock clock, long historyBytes, Consumer<Runnable> whenCurrent, Supplier<MemoryState> memory) {
+        this.logs = logs;
         this.memory = memory;
         this.freshness = new Freshness(whenCurrent);
         this.history = new ChangeHistory(logs, historyBytes);
@@ -91,7 +96,11 @@ public final class WatchService implements AutoCloseable {
         Table dropped =
                 after.epoch() == applied.epoch() ? past().droppedAfter(after.position(), command.table()) : null;
         Table table = dropped != null ? dropped : schema().table(command.table());
-        byte[] prefix = Keys.encodePrefix(table, command.prefix());
+        Optional<ReplacedRows> replaced =
+                ReplacedRows.inPrefix(command.prefix()).filter(_ -> logs.featureLevel() >= FeatureLevel.RELEASE_0_6);
+        int column = replaced.map(rows -> rows.columnIn(table)).orElse(WatchStream.BY_KEY);
+        byte[] prefix =
+                replaced.map(ReplacedRows::encodedText).orElseGet(() -> Keys.encodePrefix(table, command.prefix()));
         if (after.compareTo(applied) > 0) {
             throw ErrorCode.BAD_REQUEST.failure("version " + after + " is in the future; the latest is " + applied);
         }
@@ -101,7 +110,7 @@ public final class WatchService implements AutoCloseable {
         Map<Long, WatchStream> siblings = byConnection.computeIfAbsent(connection, _ -> new LinkedHashMap<>());
         Failure.checkLimit(siblings.size() + 1L, Limits.WATCHES_PER_CONNECTION, "watches on a connection");
         cancel(connection, sequence);
-        WatchStream watch = new WatchStream(connection, sequence, table, prefix, after.position());
+        WatchStream watch = new WatchStream(connection, sequence, table, column, prefix, after.position());
         if (heapBytes + watch.heapBytes() > MOST_HEAP_BYTES) {
             throw ErrorCode.OVERLOADED.failure("the prefixes of this node's watches are too long for it to take more");
         }

@@ -9,11 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One client's stream of one table's changes. */
 final class WatchStream {
+    static final int BY_KEY = -1;
+
     private static final long HEAP_BYTES = 512;
 
     final ClientConnection connection;
     final long sequence;
     final Table table;
+    /** The column by which it watches replaced rows, or {@link #BY_KEY}. */
+    final int column;
+    /** The start of its keys, or its value of that column. */
     final byte[] prefix;
 
     /** Its client has been told that no change up to this position is still to come. */
@@ -29,10 +34,11 @@ final class WatchStream {
     @Nullable
     Table told;
 
-    WatchStream(ClientConnection connection, long sequence, Table table, byte[] prefix, long after) {
+    WatchStream(ClientConnection connection, long sequence, Table table, int column, byte[] prefix, long after) {
         this.connection = connection;
         this.sequence = sequence;
         this.table = table;
+        this.column = column;
         this.prefix = prefix;
         this.position = after;
         this.sentThrough = after;
