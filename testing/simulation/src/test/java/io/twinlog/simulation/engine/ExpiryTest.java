@@ -363,6 +363,8 @@ class ExpiryTest extends EngineScenario {
         cluster.nodes().get(0).host().jumpWallClock(YEAR_MILLIS);
         cluster.nodes().get(1).host().jumpWallClock(2 * YEAR_MILLIS);
         reset();
+        // The client may take a second to connect again, and a time to live begins when its write runs.
+        run(steps -> steps.get(MEMORY, id("any")));
         long due = putFor(DISK, "new", 40);
         assertThat(count(DISK, "old")).isOne();
 
