@@ -274,14 +274,11 @@ final class Attempt {
 
     /**
      * Locks this read alone, so that those who want the row queue for it while they hold nothing else. They queue in the order
-     * of arrival: by their first age, a late one would wound the holder. In a slow line the earlier reads are checked as the lock
-     * is granted, so that an attempt which can no longer commit does not take up the row's time.
+     * of arrival: by their first age, a late one would wound the holder.
      */
     private CompletableFuture<Result> readHotRow(List<Step> writes, Piece read) {
         ReadAhead.Trip trip = new ReadAhead.Trip(read, this::isInMemory);
-        boolean checks = Objects.requireNonNull(turn).inSlowLine && heldWrites.isEmpty();
-        Piece sent = checks ? client.pieces.chain(unchecked, trip.toSend()) : trip.toSend();
-        return unlessReadAheadFailed(trip, trips(client.steadyMicros()).send(Ending.CONTINUE, sent))
+        return unlessReadAheadFailed(trip, trips(client.steadyMicros()).send(Ending.CONTINUE, trip.toSend()))
                 .exceptionallyCompose(error -> judge(TwinlogException.unwrap(error)))
                 .thenApply(result -> onAnswer(trip, writes, read, result));
     }

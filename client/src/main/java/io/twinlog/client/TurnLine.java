@@ -22,9 +22,6 @@ final class TurnLine {
         /** Completes on the event thread, or fails if the turn would come too late. */
         final CompletableFuture<Boolean> begun;
 
-        /** Whether its line was {@linkplain #isSlow slow} when it began. */
-        boolean inSlowLine;
-
         private final Call.Terms terms;
         private long beganAt = -1;
 
@@ -80,7 +77,6 @@ final class TurnLine {
                 open++;
                 movedAt = now;
                 first.beganAt = now;
-                first.inSlowLine = isSlow();
                 waiting.remove().begun.complete(true);
             } else {
                 return true;
