@@ -37,6 +37,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 
 - [One life for every call](one-life-for-every-call.md)
 - [Reads that are checked at the commit](checked-reads.md)
+- [Blocking code: fewer trips, and a busy row that keeps up](blocking-code.md)
 - [One request path, run by many workers](request-path.md)
 - [One loop, and running ahead of the log](sequencer.md)
 - [Mixed commits](mixed-commits.md)

@@ -37,8 +37,8 @@ then pauses for up to 40 times as long. If the rate falls by more than chance ex
 
 | log | skips the pause |
 | --- | --- |
-| Both | Everything, while any call waits for a lock |
-| Memory | A client that makes one call at a time (`SerialCaller`), a part of a locking transaction, a follower's read, and a publish |
+| Both | Everything, while any call waits for the locks of a disk commit |
+| Memory | A client that makes one call at a time (`SerialCaller`), [most parts](blocking-code.md#what-was-built) of a locking transaction, a follower's read, and a publish |
 | Disk | A run of commits that each follow an answer (`CommitChains`), a schema change, the store's own work, and 32 KiB of commits |
 
 `BeatsTest` shows what these two rules do, in simulated time with three nodes:
@@ -96,7 +96,6 @@ and 7 to 34 ms without it. The second run had a quieter host, and one collector 
 
 - A caller that waits for each memory commit, on a client that also carries an open load, keeps to the beat.
 - A change reaches a watcher later: it waits for its beat, and then up to 1 ms for the notice of its commit. This was not measured. Nor were cold disk rows, failovers, or nodes of two, four or five cores.
-- One call that waits long for a lock turns the beats off for as long.
 - Flat out, the workers use two of the three cores, about 4.5 µs a call. The path of a call is now the limit.
 - At 60,000 a second the lock manager still uses 1.1 cores. It used 0.7 to 1 in the trial, where the workers had to stay on the loop. `Spread` probably takes a beat's burst for crowding.
 

@@ -1,0 +1,71 @@
+# Blocking code: fewer trips, and a busy row that keeps up
+
+This follows [checked reads](checked-reads.md). The load is the wave as `transact` from 40 brokers, with TLS, on nine nodes.
+
+## The roofline
+
+**Processor time goes with messages.** At 7,500 a second each broker makes one call every 1.4 ms, so no write to a socket carries two. A node pays about 50 µs for a call that arrives alone, and runs it in 6 of those.
+A transaction made 3.8 trips. The log and the disks cost a follower about 0.15 of a core and the lock manager 0.4, whatever the calls are.
+That is 1.6 cores before the first call, and 0.4 more for each trip. A function cannot have fewer trips than it has reads with new keys, plus its commit. For the wave that is 2.7, so the floor is about 2.6 cores unless beats grow longer.
+
+**A busy row goes with latency.** A function sees only committed rows, so each writer of a row costs a round of the log and a trip to its client. At 120,000 a second the hottest ID has 385 admissions a second, which allows 2.6 ms for each.
+Its 210 releases mostly come too late, and need no turn at all.
+
+## What was built
+
+| change | why |
+| --- | --- |
+| `ReadAhead` learns that a get is usually followed by a read whose values are all in the row that it found. Both then go in one program | The user's permission and the old owner's subscriptions need no trip. The second of those was made while the busy row was locked |
+| Clients that read little all use the lock manager's likely successor (`ReadShare`) | They are connected to it anyway. Only one follower then compiles the path of a call, caches disk rows and wakes for reads. Each client keeps to its share of 30,000 reads a second, and otherwise uses its own node, so no node has to send clients away |
+| Beats stop only for calls that wait for a disk commit's locks. A transaction's first lock and its commit keep to the beat, unless it is in a queue | With one busy row somebody always waits, so neither log had a beat |
+| A short second attempt of a busy client reads from the lock manager | A follower's current read adds two entries to the log |
+| A function that queued for a row and wrote nothing makes its second attempts without the lock, for 5 s | Late releases took a third of the row's turns |
+| When a turn takes over 50 ms, a client queues one transaction at a time | A busy user changes during a long wait. Each such failure wasted a turn, which made the waits longer |
+
+Reading ahead changes no promise. The function gets the result only if it asks for the same read with the same values, and the commit checks it like any other.
+If the joined read fails, or takes half of the time that is left, the read that was asked for is made alone. Under locks only memory tables are read ahead, since a disk may hang.
+
+Second attempts had also been how a client found that its follower was cut off. It now leaves a node whose answers are a second behind the lock manager's.
+
+## What each gains
+
+One run at 7,500 a second, on three cores a node, switched the first two every 4 s. The host was busy, and the nodes were still compiling at first.
+
+| | cores of nine nodes, in the order of the turns | p50, ms |
+| --- | --- | --- |
+| Neither | 6.2, 5.1 | 3.2, 3.3 |
+| Reading ahead | 5.2, 4.0 | 3.0, 2.6 |
+| That, and one follower | 3.4, 3.4, 2.7, 3.2 | 2.4 to 2.7 |
+
+The hottest ID was studied in the simulator, with three nodes, 40 clients and its share of 120,000 a second. A message takes a random time of up to the one shown. The figures are admissions a second in runs of 4 or 5 s, and "all" means that it kept up.
+
+| each on top of the last | 0.5 ms | 0.7 ms | 1 ms | 1.3 ms | 1.8 ms |
+| --- | --- | --- | --- | --- | --- |
+| As it was | all | 187 | 125 | | |
+| Reading ahead | | all | 167 | 123 | |
+| Futile functions keep out, and the queue leaves the beats on | | all | 236 | 153 | |
+| Slow turns go one at a time, with their earlier reads checked at the grant. First locks and commits keep to the beat | | | 365 | 252 | 132 |
+| Second attempts read from the lock manager | | | all | 287 | 126 |
+| A backlog does not call futile functions back in. Without that, this longer run gave 136 | | | | | 197 |
+
+The check at the grant was then removed. Without it the 287 is 230, and the 197 is 158. Without the limit of one at a time, the 197 was 96. Fewer entries help the row because only two small ones may be on their way, and the holder's had to wait for a place.
+
+## What lost
+
+| idea | result |
+| --- | --- |
+| A cache of disk rows in the client | Not built. Busy users are changed as unevenly as they are read. At 7,500 a second a broker reads a table 100 times a second and the table changes 75 times, so 43% of hits would be out of date and cost a whole attempt. At 120,000 it is 4%, but with reading ahead a hit saves only one trip |
+| Reads of many threads in one frame: a link holds its calls until its last is answered | At 120,000: about 1.5 cores fewer of 26, and the median rose from 6 to 9.6 ms |
+| That, and a blocked caller does not wake the event thread | One core fewer again, with the same median |
+| Event threads pass at most every 0.2 ms | The same as those two |
+| Five event threads, not 16 | 2.5 cores fewer in the driver, and a median of 11 ms |
+| Check the earlier reads as the lock is granted, in slow lines (93948ad5) | A quarter more under overload. But it locks those reads, so one user whose commit waits for a slow disk would hold up the whole row |
+| Show the next holder a write before it commits | It would save the round of the log, and break the promise of committed rows |
+
+The four trials on batching were switches in a build that is not in this history, 4 s each in one run. The hottest ID fell behind in all of them.
+
+**A wrong guess.** Reads from the lock manager first seemed to slow the busy row. The cause was a slip that left no holder's answer urgent, which the followers' extra entries had hidden.
+
+## Tests
+
+`ReadAheadTest` and `HotRowTest`. The simulator's seeds make too few transactions of one shape to rely on for reading ahead.
