@@ -93,6 +93,20 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The certificate of {{ $labels.instance }} has under 30 days left. Renew it with `twinlog certs --renew`.
+      - alert: TwinlogBackupOld
+        expr: min(twinlog_backup_age_seconds) > 26 * 3600
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The newest backup is {{ $value | humanizeDuration }} old.
+      - alert: TwinlogBackupBehind
+        expr: >-
+          min(twinlog_backup_age_seconds{kind="continuous"}) > 60
+          unless min(twinlog_backup_age_seconds{kind="full"}) < min(twinlog_backup_age_seconds{kind="continuous"})
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The continuous backup has stopped. Start `twinlog backup --follow` again, or take a full backup if you ended it.
       - alert: TwinlogCouldNotRestart
         expr: twinlog_could_restart == 0
         for: 1m

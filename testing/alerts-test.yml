@@ -76,6 +76,27 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations:
               summary: Transactions are refused. `twinlog status` says what the cluster waits for.
+  - name: a continuous backup stops, and a full one is taken later
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_backup_age_seconds{kind="continuous"}', values: "3x10 60+60x1700"}
+      - {series: 'twinlog_backup_age_seconds{kind="full"}', values: "100000x29 0+60x1700"}
+    alert_rule_test:
+      - {alertname: TwinlogBackupOld, eval_time: 9m, exp_alerts: []}
+      - {alertname: TwinlogBackupBehind, eval_time: 9m, exp_alerts: []}
+      - alertname: TwinlogBackupBehind
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: The continuous backup has stopped. Start `twinlog backup --follow` again, or take a full backup if you ended it.
+      - {alertname: TwinlogBackupBehind, eval_time: 35m, exp_alerts: []}
+      - alertname: TwinlogBackupOld
+        eval_time: 1650m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: The newest backup is 1d 3h 0m 0s old.
   - name: five of nine seats in one rack, until one moves
     interval: 1m
     input_series:

@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import java.time.Instant;
 import static io.twinlog.cli.Http.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -194,6 +195,22 @@ class HttpApiTest {
                 .contains("brief");
         http.send("DELETE", "/v1/tables/brief", "").ok();
         http.get("/v1/tables/brief").refused(404, "no_such_table");
+    }
+
+    @Test
+    void aWatchOfSeveralTablesNamesEachChangesTableAndTime() {
+        create("left", "disk", "id:string");
+        create("right", "disk", "id:string");
+        String before = http.tx(put("left", "{\"id\": \"a\"}")).ok().get("version").asText();
+        http.tx(put("left", "{\"id\": \"b\"}") + "," + put("right", "{\"id\": \"b\"}")).ok();
+        try (Stream<JsonNode> watch = http.watch("tables=left,right&after=" + before)) {
+            assertThat(watch.filter(event -> event.has("row")).limit(2))
+                    .allMatch(change -> !Instant.parse(change.get("time").asText()).isAfter(Instant.now()))
+                    .map(change -> change.get("table").asText() + " " + change.get("last"))
+                    .containsExactly("left false", "right true");
+        }
+        http.get("/v1/watch?tables=left,right&table=left").refused(400, "bad_request");
+        http.get("/v1/watch?tables=left,").refused(404, "no_such_table");
     }
 
     @Test

@@ -86,7 +86,14 @@ final class ChangeReader {
 
     /** Tells the listener that changes up to this version were missed. */
     void skipTo(Version version) {
-        enter(version.epoch());
+        if (version.epoch() > through.epoch()) {
+            // The gap comes first, or a reader that resumes after the reset would never hear of it.
+            tell(new WatchEvent.Gap(new Version(version.epoch(), 0)));
+            enter(version.epoch());
+            if (version.equals(through)) {
+                return;
+            }
+        }
         through = version;
         tell(new WatchEvent.Gap(version));
     }

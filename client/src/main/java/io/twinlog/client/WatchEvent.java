@@ -18,7 +18,7 @@ public sealed interface WatchEvent {
 
     /**
      * The epoch changed, and the watch goes on from the start of the new one. A memory table is now empty, and its last changes
-     * may have been missed. A disk table keeps its rows, and from feature level 5 a {@link Gap} follows if any change was missed.
+     * may have been missed. A disk table keeps its rows, and from feature level 5 a {@link Gap} comes first if any change was missed.
      */
     record Reset(Version start) implements WatchEvent {}
 

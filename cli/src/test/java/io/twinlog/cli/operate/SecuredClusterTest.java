@@ -303,6 +303,15 @@ class SecuredClusterTest {
         }
     }
 
+    @Test
+    void aBackupNeedsOnlyItsOwnRight() throws IOException {
+        Path tokenFile = folder.resolve("saver.token");
+        credentials("add saver backup:* --to " + tokenFile);
+        awaitEveryNode(Files.readString(tokenFile).strip(), "clients", 403);
+        String asSaver = asRoot().replace(files.rootToken().toString(), tokenFile.toString());
+        assertThat(run(new BackupCommand(), "--to " + folder.resolve("saved") + asSaver)).startsWith("Wrote");
+    }
+
     private static String content(Path file) {
         try {
             if (Files.isDirectory(file)) {

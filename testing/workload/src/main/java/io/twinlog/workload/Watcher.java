@@ -22,10 +22,9 @@ final class Watcher {
     private @Nullable Watch watch;
     private Stamp after = Stamp.NONE;
     private Stamp through = Stamp.NONE;
-    /** Whether a reset from now on says that nothing was missed, unless a gap follows it. */
+    /** Whether a reset from now on says that nothing was missed, unless a gap comes first. */
     private boolean resetIsWhole;
-    /** Such a reset, until the next event. */
-    private @Nullable Version openReset;
+    
 
     Watcher(Context context, Space space) {
         this.context = context;
@@ -54,18 +53,15 @@ final class Watcher {
             early.add(event);
             return;
         }
-        if (openReset != null) {
-            through = event instanceof WatchEvent.Gap ? through : Stamp.epochOnly(through.epoch());
-            beginAgain(openReset);
-            openReset = null;
-        }
+        
         switch (event) {
             case WatchEvent.Changes batch -> {
                 batch.changes().forEach(this::note);
                 through = Context.stamp(batch.through());
             }
-            case WatchEvent.Reset reset when resetIsWhole -> openReset = reset.start();
-            case WatchEvent.Reset reset -> beginAgain(reset.start());
+            case WatchEvent.Reset reset -> {
+ if (resetIsWhole && through.epoch() < reset.start().epoch()) { through = Stamp.epochOnly(through.epoch()); }
+ beginAgain(reset.start()); }
             case WatchEvent.Gap gap -> beginAgain(gap.resumesAfter());
             case WatchEvent.Ended ended ->
                 context.problem("a watch ended: " + ended.cause().getMessage());

@@ -282,7 +282,7 @@ class ChangeLogTest extends EngineScenario {
         cluster.nodes().forEach(OldCopies::startRestored);
         cluster.awaitReady(cluster.nodes());
         write("new", DISK);
-        assertThat(heard.words()).containsExactly("lost", "Reset", "Gap", "new");
+        assertThat(heard.words()).containsExactly("lost", "Gap", "Reset", "new");
     }
 
     @Test
