@@ -34,6 +34,9 @@ final class Reclaimer implements AutoCloseable {
     /** Drops that come close together share one flush and one merge. */
     private static final long PERIOD_SECONDS = 5;
 
+    /** A bulk load cuts the change log every few seconds, and its own merges remove most of that. */
+    private static final int PERIODS_FOR_CHANGE_LOG = 60;
+
     private static final int MOST_GAPS = 64;
 
     private final RocksDB rocks;
@@ -41,7 +44,9 @@ final class Reclaimer implements AutoCloseable {
     private final ScheduledExecutorService thread =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("tables-reclaimer", true));
 
-    Reclaimer(RocksDB rocks) {
+    private int periodsWaited;
+
+ Reclaimer(RocksDB rocks) {
         this.rocks = rocks;
         var _ = thread.scheduleWithFixedDelay(this::tryToReclaim, PERIOD_SECONDS, PERIOD_SECONDS, TimeUnit.SECONDS);
     }
@@ -61,7 +66,10 @@ final class Reclaimer implements AutoCloseable {
     /** A merge that fails also fails the store's next write, and is reported then. */
     private void tryToReclaim() {
         try {
-            reclaim();
+            if (++periodsWaited >= PERIODS_FOR_CHANGE_LOG || !notes(rocks).stream().allMatch(Reclaimer::isOfChangeLog)) {
+                periodsWaited = 0;
+                reclaim();
+            }
             closeGaps();
         } catch (RocksDBException e) {
             LOG.debug("Deleted rows are still to be removed from the files", e);
@@ -81,7 +89,7 @@ final class Reclaimer implements AutoCloseable {
                 WriteOptions how = new WriteOptions()) {
             rocks.flush(flush.setWaitForFlush(true));
             for (byte[] note : notes) {
-                ByteSource range = new ByteSource(note, NOTES.length, note.length - NOTES.length);
+                ByteSource range = rangeIn(note);
                 merge(range.readBytes(), range.readBytes());
                 rocks.delete(how.setDisableWAL(true), note);
             }
@@ -93,6 +101,15 @@ final class Reclaimer implements AutoCloseable {
                 rocks.setDBOptions(RocksOptions.newListOfFilesAtEachChange(false));
             }
         }
+    }
+
+    private static ByteSource rangeIn(byte[] note) {
+        return new ByteSource(note, NOTES.length, note.length - NOTES.length);
+    }
+
+    private static boolean isOfChangeLog(byte[] note) {
+        byte[] from = rangeIn(note).readBytes();
+        return from.length > 0 && from[0] == StoreKeys.CHANGES;
     }
 
     private void closeGaps() throws RocksDBException {

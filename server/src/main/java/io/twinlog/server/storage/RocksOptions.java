@@ -1,5 +1,7 @@
 package io.twinlog.server.storage;
 
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
+import org.rocksdb.SstPartitionerFactory;
 import io.twinlog.protocol.Limits;
 import io.twinlog.server.OpenFileBudget;
 import java.lang.reflect.Constructor;
@@ -39,7 +41,8 @@ final class RocksOptions implements AutoCloseable {
 
     private final Cache cache;
     private final Filter filter = new BloomFilter(FILTER_BITS_PER_KEY);
-    private final Options options;
+    private final SstPartitionerFactory byFirstByte = new SstPartitionerFixedPrefixFactory(1);
+ private final Options options;
 
     RocksOptions(StoreKind kind, long memoryBytes) {
         this(kind, memoryBytes, true);
@@ -66,6 +69,8 @@ final class RocksOptions implements AutoCloseable {
             // level below. That level is therefore small, and takes many flushes at a time.
             options.setLevel0FileNumCompactionTrigger(8).setMaxBytesForLevelBase(4 * memtableBytes);
             options.setTargetFileSizeBase(TABLE_FILE_BYTES);
+ // A file with the last rows and the newest changes would span all older changes, and its merge rewrite them.
+ options.setSstPartitionerFactory(byFirstByte);
             tables.setBlockSize(BLOCK_BYTES)
                     .setMetadataBlockSize(BLOCK_BYTES)
                     .setIndexBlockRestartInterval(KEYS_THAT_SHARE_A_PREFIX);
@@ -145,6 +150,7 @@ final class RocksOptions implements AutoCloseable {
     public void close() {
         options.close();
         filter.close();
+ byFirstByte.close();
         cache.close();
     }
 }
