@@ -7,6 +7,7 @@ twinlog() {
   case $1 in
     agent | demo | bench | faults | simulate | server | seats | recover | watch) runs=false ;;
     cluster) runs=$RUNS_CLUSTERS ;;
+    backup | restore) [[ $* != *--follow* && $* != *--until* ]] || runs=false ;;
   esac
   if $runs && [[ $* != *...* ]]; then
     PATH=$real_path "$JAVA" -XX:TieredStopAtLevel=1 -XX:+UseSerialGC io.twinlog.cli.Main "$@"
