@@ -1,6 +1,5 @@
 package io.twinlog.cli;
 
-import java.time.Instant;
 import static io.twinlog.cli.Http.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -201,11 +201,14 @@ class HttpApiTest {
     void aWatchOfSeveralTablesNamesEachChangesTableAndTime() {
         create("left", "disk", "id:string");
         create("right", "disk", "id:string");
-        String before = http.tx(put("left", "{\"id\": \"a\"}")).ok().get("version").asText();
-        http.tx(put("left", "{\"id\": \"b\"}") + "," + put("right", "{\"id\": \"b\"}")).ok();
+        String before =
+                http.tx(put("left", "{\"id\": \"a\"}")).ok().get("version").asText();
+        http.tx(put("left", "{\"id\": \"b\"}") + "," + put("right", "{\"id\": \"b\"}"))
+                .ok();
         try (Stream<JsonNode> watch = http.watch("tables=left,right&after=" + before)) {
             assertThat(watch.filter(event -> event.has("row")).limit(2))
-                    .allMatch(change -> !Instant.parse(change.get("time").asText()).isAfter(Instant.now()))
+                    .allMatch(change ->
+                            !Instant.parse(change.get("time").asText()).isAfter(Instant.now()))
                     .map(change -> change.get("table").asText() + " " + change.get("last"))
                     .containsExactly("left false", "right true");
         }

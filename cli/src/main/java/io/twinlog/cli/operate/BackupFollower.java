@@ -100,10 +100,11 @@ final class BackupFollower {
     }
 
     private void startAgain() throws IOException, InterruptedException {
-        pause(copiesSinceCurrent++, LONGEST_PAUSE_BEFORE_A_COPY);
+        pause(copiesSinceCurrent, LONGEST_PAUSE_BEFORE_A_COPY);
         // From now on the cluster keeps the changes of a table that is dropped, until the backup has them.
         new Operator(db).reportContinuousBackup(db.reads().version(), null).join();
         Path file = fullBackups.take();
+        copiesSinceCurrent++;
         Optional<BackupPosition> position = BackupFile.positionOf(file);
         if (position.isPresent()) {
             writer.restartAt(position.get().settled());

@@ -309,7 +309,8 @@ class SecuredClusterTest {
         credentials("add saver backup:* --to " + tokenFile);
         awaitEveryNode(Files.readString(tokenFile).strip(), "clients", 403);
         String asSaver = asRoot().replace(files.rootToken().toString(), tokenFile.toString());
-        assertThat(run(new BackupCommand(), "--to " + folder.resolve("saved") + asSaver)).startsWith("Wrote");
+        assertThat(run(new BackupCommand(), "--to " + folder.resolve("saved") + asSaver))
+                .startsWith("Wrote");
     }
 
     private static String content(Path file) {

@@ -11,6 +11,7 @@ import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.wire.ChangePageCodec;
@@ -27,6 +28,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -45,7 +47,7 @@ public final class ChangeReads {
     private static final int WATCH_PAGE_BYTES = 128 << 10;
     private static final int BACKUP_PAGE_BYTES = 1 << 20;
     private static final int MOST_WAITING = 1024;
-    /** One pass goes through this much for the calls that share a read. */
+    /** One pass answers with this much. Bytes that are only searched count a sixteenth. */
     private static final long SHARED_BYTES = 2 << 20;
 
     private static final class Call {
@@ -81,6 +83,7 @@ public final class ChangeReads {
     private final SequencedSet<Call> waiting = new LinkedHashSet<>();
     private @Nullable Read reading;
     private long nextTryNanos;
+    private long answeredBytes;
 
     /** @param isWhole whether the memory state is fit to be read */
     public ChangeReads(
@@ -182,14 +185,16 @@ public final class ChangeReads {
     }
 
     private void share(ChangeLogSlice slice, Version start, List<Call> calls) {
-        calls.stream()
-                .filter(call -> call.command.after().equals(start)
-                        || (!call.command.isForBackup()
-                                && call.command.after().compareTo(start) > 0
-                                && call.command.after().compareTo(slice.through()) < 0))
-                .limit(1 + SHARED_BYTES / Math.max(1, slice.bytes()))
-                .filter(waiting::contains)
-                .forEach(call -> orRefuse(call, () -> answer(call, slice)));
+        answeredBytes = 0;
+        for (Call call : calls) {
+            Version after = call.command.after();
+            boolean isPassed =
+                    !call.command.isForBackup() && after.compareTo(start) > 0 && after.compareTo(slice.through()) < 0;
+            if ((after.equals(start) || isPassed) && answeredBytes < SHARED_BYTES && waiting.contains(call)) {
+                answeredBytes += slice.bytes() / 16;
+                orRefuse(call, () -> answer(call, slice));
+            }
+        }
     }
 
     private void answer(Call call, ChangeLogSlice slice) {
@@ -199,6 +204,10 @@ public final class ChangeReads {
         } else if (!call.connection.hasRoomForAnswer()) {
             throw ErrorCode.OVERLOADED.failure("earlier answers are still unread");
         } else if (command.isForBackup()) {
+            String withheld = memory.get().tables().quarantine().describe(Set.of(Storage.DISK));
+            if (!withheld.isEmpty()) {
+                throw ErrorCode.UNAVAILABLE.failure(withheld);
+            }
             succeed(call, slice.forBackup(disk.changeLog()).encode());
             return;
         }
@@ -269,6 +278,7 @@ public final class ChangeReads {
     }
 
     private void succeed(Call call, byte[] result) {
+        answeredBytes += result.length;
         end(call, new Reply.Done(call.sequence, memory.get().epoch(), 0, result));
     }
 

@@ -3,6 +3,7 @@ package io.twinlog.protocol.wire;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.ChangePage;
+import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import java.util.List;
@@ -14,13 +15,18 @@ public final class ChangePageCodec {
     public static byte[] encode(ChangePage page) {
         List<Table> tables =
                 page.runs().stream().map(ChangePage.Run::table).distinct().toList();
-        ByteSink out = new ByteSink().writeList(tables, Table::write).writeBoolean(page.isGap());
+        long bytes = page.runs().stream()
+                .mapToLong(run -> Reply.Changes.heapBytes(run.changes()))
+                .sum();
+        ByteSink out = new ByteSink(Math.toIntExact(bytes + bytes / 8))
+                .writeList(tables, Table::write)
+                .writeBoolean(page.isGap());
         page.through().write(out);
         return out.writeVarLong(page.epoch())
                 .writeList(
                         page.runs(),
-                        (run, to) -> to.writeVarLong(tables.indexOf(run.table()))
-                                .writeBytes(ReplyCodec.encodeChanges(run.changes())))
+                        (run, to) ->
+                                ReplyCodec.writeChanges(run.changes(), to.writeVarLong(tables.indexOf(run.table()))))
                 .toByteArray();
     }
 
@@ -31,7 +37,6 @@ public final class ChangePageCodec {
                 in.readBoolean(),
                 Version.read(in),
                 in.readVarLong(),
-                in.readList(from ->
-                        new ChangePage.Run(tables.get(from.readVarInt()), ReplyCodec.decodeChanges(from.readBytes()))));
+                in.readList(from -> new ChangePage.Run(tables.get(from.readVarInt()), ReplyCodec.readChanges(from))));
     }
 }

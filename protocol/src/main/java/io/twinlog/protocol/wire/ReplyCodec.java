@@ -153,13 +153,19 @@ public final class ReplyCodec {
 
     /** For {@link Reply.SharedChanges}. */
     public static byte[] encodeChanges(List<Reply.Change> changes) {
-        return new ByteSink()
-                .writeList(changes, (change, to) -> writeChange(change, true, to))
-                .toByteArray();
+        return writeChanges(changes, new ByteSink()).toByteArray();
+    }
+
+    static ByteSink writeChanges(List<Reply.Change> changes, ByteSink out) {
+        return out.writeList(changes, (change, to) -> writeChange(change, true, to));
     }
 
     public static List<Reply.Change> decodeChanges(byte[] encoded) {
-        return new ByteSource(encoded).readList(from -> readChange(from, true));
+        return readChanges(new ByteSource(encoded));
+    }
+
+    static List<Reply.Change> readChanges(ByteSource in) {
+        return in.readList(from -> readChange(from, true));
     }
 
     private static void writeSequences(List<Long> sequences, ByteSink out) {

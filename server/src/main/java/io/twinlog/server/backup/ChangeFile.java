@@ -75,7 +75,7 @@ record ChangeFile(
         through.write(end.write(start.write(out)).writeVarLong(length));
         byte[] header = Arrays.copyOf(
                 out.writeVarLong(throughMillis).writeBoolean(isContinued).toByteArray(), HEADER_BYTES);
-        return ByteBuffer.wrap(header).putInt(CHECKED_BYTES, LoggedCommit.checksum(header, CHECKED_BYTES));
+        return ByteBuffer.wrap(header).putInt(CHECKED_BYTES, LoggedCommit.checksum(header, 0, CHECKED_BYTES));
     }
 
     private static ChangeFile readHeader(Path path) throws IOException {
@@ -88,7 +88,7 @@ record ChangeFile(
             throw new IOException(path + " is cut short in its header");
         } else if (!Arrays.equals(in.readRaw(FIRST_LINE.length), FIRST_LINE)) {
             throw new IOException(path + " is not a file of Twinlog's changes, or is of a newer release");
-        } else if (ByteBuffer.wrap(header).getInt(CHECKED_BYTES) != LoggedCommit.checksum(header, CHECKED_BYTES)) {
+        } else if (ByteBuffer.wrap(header).getInt(CHECKED_BYTES) != LoggedCommit.checksum(header, 0, CHECKED_BYTES)) {
             throw new IOException(path + " is damaged: its header fails its checksum");
         }
         return new ChangeFile(

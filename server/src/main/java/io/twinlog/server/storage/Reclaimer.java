@@ -46,7 +46,7 @@ final class Reclaimer implements AutoCloseable {
 
     private int periodsWaited;
 
- Reclaimer(RocksDB rocks) {
+    Reclaimer(RocksDB rocks) {
         this.rocks = rocks;
         var _ = thread.scheduleWithFixedDelay(this::tryToReclaim, PERIOD_SECONDS, PERIOD_SECONDS, TimeUnit.SECONDS);
     }
@@ -66,7 +66,8 @@ final class Reclaimer implements AutoCloseable {
     /** A merge that fails also fails the store's next write, and is reported then. */
     private void tryToReclaim() {
         try {
-            if (++periodsWaited >= PERIODS_FOR_CHANGE_LOG || !notes(rocks).stream().allMatch(Reclaimer::isOfChangeLog)) {
+            if (++periodsWaited >= PERIODS_FOR_CHANGE_LOG
+                    || !notes(rocks).stream().allMatch(Reclaimer::isOfChangeLog)) {
                 periodsWaited = 0;
                 reclaim();
             }

@@ -1,7 +1,5 @@
 package io.twinlog.server.storage;
 
-import org.rocksdb.SstPartitionerFixedPrefixFactory;
-import org.rocksdb.SstPartitionerFactory;
 import io.twinlog.protocol.Limits;
 import io.twinlog.server.OpenFileBudget;
 import java.lang.reflect.Constructor;
@@ -19,6 +17,8 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.MutableDBOptions;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
+import org.rocksdb.SstPartitionerFactory;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.WALRecoveryMode;
 
 /** RocksDB's settings for one store. Half of its memory is block cache, and half is two memtables. */
@@ -42,7 +42,7 @@ final class RocksOptions implements AutoCloseable {
     private final Cache cache;
     private final Filter filter = new BloomFilter(FILTER_BITS_PER_KEY);
     private final SstPartitionerFactory byFirstByte = new SstPartitionerFixedPrefixFactory(1);
- private final Options options;
+    private final Options options;
 
     RocksOptions(StoreKind kind, long memoryBytes) {
         this(kind, memoryBytes, true);
@@ -69,8 +69,9 @@ final class RocksOptions implements AutoCloseable {
             // level below. That level is therefore small, and takes many flushes at a time.
             options.setLevel0FileNumCompactionTrigger(8).setMaxBytesForLevelBase(4 * memtableBytes);
             options.setTargetFileSizeBase(TABLE_FILE_BYTES);
- // A file with the last rows and the newest changes would span all older changes, and its merge rewrite them.
- options.setSstPartitionerFactory(byFirstByte);
+            // A file with the last rows and the newest changes would span all older changes, and its merge rewrite
+            // them.
+            options.setSstPartitionerFactory(byFirstByte);
             tables.setBlockSize(BLOCK_BYTES)
                     .setMetadataBlockSize(BLOCK_BYTES)
                     .setIndexBlockRestartInterval(KEYS_THAT_SHARE_A_PREFIX);
@@ -150,7 +151,7 @@ final class RocksOptions implements AutoCloseable {
     public void close() {
         options.close();
         filter.close();
- byFirstByte.close();
+        byFirstByte.close();
         cache.close();
     }
 }

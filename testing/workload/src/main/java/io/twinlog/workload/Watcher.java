@@ -24,7 +24,6 @@ final class Watcher {
     private Stamp through = Stamp.NONE;
     /** Whether a reset from now on says that nothing was missed, unless a gap comes first. */
     private boolean resetIsWhole;
-    
 
     Watcher(Context context, Space space) {
         this.context = context;
@@ -53,15 +52,18 @@ final class Watcher {
             early.add(event);
             return;
         }
-        
+
         switch (event) {
             case WatchEvent.Changes batch -> {
                 batch.changes().forEach(this::note);
                 through = Context.stamp(batch.through());
             }
             case WatchEvent.Reset reset -> {
- if (resetIsWhole && through.epoch() < reset.start().epoch()) { through = Stamp.epochOnly(through.epoch()); }
- beginAgain(reset.start()); }
+                if (resetIsWhole && through.epoch() < reset.start().epoch()) {
+                    through = Stamp.epochOnly(through.epoch());
+                }
+                beginAgain(reset.start());
+            }
             case WatchEvent.Gap gap -> beginAgain(gap.resumesAfter());
             case WatchEvent.Ended ended ->
                 context.problem("a watch ended: " + ended.cause().getMessage());

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * The recent disk commits under their final versions, for watches that resume and for continuous backups. It lies in the table
@@ -129,14 +128,8 @@ public final class ChangeLog {
         if (!hasBegun()) {
             return;
         }
-        Map<Integer, TableWrites> tables = new TreeMap<>();
-        boolean isExpiry = false;
-        for (Writes write = new Writes(new ByteSource(commit.writes())); write.next(); ) {
-            isExpiry |= write.tableId() == TableRef.NOTES.id();
-            if (write.onDisk()) {
-                tables.computeIfAbsent(write.tableId(), _ -> new TableWrites()).add(write);
-            }
-        }
+        Map<Integer, TableWrites> tables = TableWrites.of(commit.writes());
+        boolean isExpiry = new Writes(new ByteSource(commit.writes())).touches(TableRef.NOTES);
         List<LoggedCommit.Part> parts = new ArrayList<>(tables.size());
         tables.forEach((tableId, writes) -> {
             parts.add(writes.asPart(tableId));

@@ -31,7 +31,7 @@ public record LoggedCommit(
     /** The same commit, with the chain that it has after this position. */
     LoggedCommit linkedTo(ChangePosition previous) {
         ByteSink content = withChain(previous.chain()).write(new ByteSink());
-        return withChain(previous.chain() * ODD + checksum(content.array(), content.size()));
+        return withChain(previous.chain() * ODD + checksum(content.array(), 0, content.size()));
     }
 
     public boolean follows(ChangePosition previous) {
@@ -43,9 +43,9 @@ public record LoggedCommit(
         return new LoggedCommit(changed, expiryMillis, isExpiry, schemaChange, parts);
     }
 
-    public static int checksum(byte[] bytes, int length) {
+    public static int checksum(byte[] bytes, int offset, int length) {
         CRC32C crc = new CRC32C();
-        crc.update(bytes, 0, length);
+        crc.update(bytes, offset, length);
         return (int) crc.getValue();
     }
 

@@ -26,7 +26,12 @@ public record RedoPage(boolean isGap, Version through, ChangePosition head, List
     }
 
     public byte[] encode() {
-        ByteSink out = new ByteSink().writeBoolean(isGap);
+        int rowBytes = records.stream()
+                .flatMap(record -> record.newRows().stream())
+                .mapToInt(rows -> rows.length)
+                .sum();
+
+        ByteSink out = new ByteSink(rowBytes + rowBytes / 8).writeBoolean(isGap);
         through.write(out);
         return head.write(out).writeList(records, RedoRecord::write).toByteArray();
     }

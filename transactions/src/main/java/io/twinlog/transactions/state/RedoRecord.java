@@ -30,7 +30,7 @@ public record RedoRecord(LoggedCommit commit, List<byte[]> newRows) {
         List<byte[]> newRows = new ArrayList<>();
         for (LoggedCommit.Part part : commit.parts()) {
             byte[] rows = in.readBytes();
-            if (LoggedCommit.checksum(rows, rows.length) != part.checksum()) {
+            if (LoggedCommit.checksum(rows, 0, rows.length) != part.checksum()) {
                 throw new MalformedException("the rows of a commit fail their checksum");
             }
             newRows.add(rows);

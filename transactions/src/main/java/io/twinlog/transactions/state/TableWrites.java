@@ -4,6 +4,9 @@ import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,26 +18,54 @@ public final class TableWrites {
         void visit(byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue);
     }
 
-    private final ByteSink newRows = new ByteSink();
-    private final ByteSink oldRows = new ByteSink();
+    /** A sink wants this much room for any number. It stays as padding, which spares a copy. */
+    private static final int SLACK_BYTES = 10;
 
-    void add(Writes write) {
-        newRows.writeBytes(write.array(), write.keyOffset(), write.keyLength())
-                .writeOptionalBytes(write.array(), write.valueOffset(), write.valueLength());
-        write.writeOldDiskRow(oldRows);
+    private int newBytes;
+    private int oldBytes;
+    private ByteSink out = new ByteSink(0);
+
+    /** By the tables' ids. It measures first, so that a large commit is copied only once. */
+    static Map<Integer, TableWrites> of(byte[] writes) {
+        Map<Integer, TableWrites> tables = new TreeMap<>();
+        forEachOnDisk(writes, tables, (table, write) -> {
+            table.newBytes += fieldBytes(write.keyLength(), write.keyLength())
+                    + fieldBytes(write.valueLength() + 1, write.valueLength());
+            table.oldBytes += fieldBytes(write.oldDiskRowLength() + 1, write.oldDiskRowLength());
+        });
+        tables.values()
+                .forEach(
+                        table -> table.out = new ByteSink(Integer.BYTES + table.newBytes + table.oldBytes + SLACK_BYTES)
+                                .writeInt(table.newBytes));
+        forEachOnDisk(
+                writes,
+                tables,
+                (table, write) -> table.out
+                        .writeBytes(writes, write.keyOffset(), write.keyLength())
+                        .writeOptionalBytes(writes, write.valueOffset(), write.valueLength()));
+        forEachOnDisk(writes, tables, (table, write) -> write.writeOldDiskRow(table.out));
+        return tables;
+    }
+
+    private static int fieldBytes(int lengthPrefix, int length) {
+        return Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(lengthPrefix | 1), 7) + Math.max(length, 0);
+    }
+
+    private static void forEachOnDisk(
+            byte[] writes, Map<Integer, TableWrites> tables, BiConsumer<TableWrites, Writes> step) {
+        for (Writes write = new Writes(new ByteSource(writes)); write.next(); ) {
+            if (write.onDisk()) {
+                step.accept(tables.computeIfAbsent(write.tableId(), _ -> new TableWrites()), write);
+            }
+        }
     }
 
     LoggedCommit.Part asPart(int tableId) {
-        return new LoggedCommit.Part(
-                tableId, newRows.size() + oldRows.size(), LoggedCommit.checksum(newRows.array(), newRows.size()));
+        return new LoggedCommit.Part(tableId, out.size(), LoggedCommit.checksum(out.array(), Integer.BYTES, newBytes));
     }
 
     byte[] encode() {
-        return new ByteSink(Integer.BYTES + newRows.size() + oldRows.size())
-                .writeInt(newRows.size())
-                .writeRaw(newRows.array(), 0, newRows.size())
-                .writeRaw(oldRows.array(), 0, oldRows.size())
-                .array();
+        return out.array();
     }
 
     public static byte[] newRowsOf(byte[] stored) {

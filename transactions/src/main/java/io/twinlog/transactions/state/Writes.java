@@ -108,6 +108,20 @@ public final class Writes {
         return copy(value, valueLength);
     }
 
+    /** Reads on, to find whether any write is to this table. */
+    boolean touches(TableRef table) {
+        while (next()) {
+            if (tableId == table.id()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    int oldDiskRowLength() {
+        return oldValueLength;
+    }
+
     void writeOldDiskRow(ByteSink out) {
         out.writeOptionalBytes(array(), oldValue, oldValueLength);
     }
