@@ -35,7 +35,7 @@ final class GapFiller implements Subscription.Listener {
     private boolean ended;
     /** Whether the subscription's last event was a loss which the listener was spared. */
     private boolean spared;
-    /** Whether the listener's last event was a gap. */
+    /** Whether the listener was last told of a loss. */
     private boolean skipped;
 
     /** @param hasNode whether the subscription is in touch with the cluster */
@@ -85,10 +85,8 @@ final class GapFiller implements Subscription.Listener {
     @Override
     public void onGap(Version resumesAfter) {
         inTurn(() -> {
-            if (skipped && resumesAfter.equals(reader.through)) {
-                return;
-            }
-            if (isInChangeLog()) {
+            boolean restatesLoss = skipped && resumesAfter.equals(reader.through);
+            if (isInChangeLog() && !restatesLoss) {
                 fill(resumesAfter);
             } else {
                 skipTo(resumesAfter);
@@ -184,9 +182,9 @@ final class GapFiller implements Subscription.Listener {
     }
 
     private void skipTo(Version version) {
-        reader.skipTo(version);
-        spared = false;
         skipped = true;
+        spared = false;
+        reader.skipTo(version);
     }
 
     private void release() {

@@ -77,10 +77,9 @@ public final class Metrics {
                 expiry == null
                         ? Double.POSITIVE_INFINITY
                         : (double) Instant.parse(expiry).getEpochSecond());
-        gauges(
-                "backup_age_seconds",
-                "How old the newest backup of each kind is",
-                labelled("kind", status.backupAgeSeconds()));
+        Map<Labels, Number> backupAges = new HashMap<>(labelled("kind", status.backupAgeSeconds()));
+        List.of("full", "continuous").forEach(kind -> backupAges.putIfAbsent(Labels.of("kind", kind), Double.NaN));
+        gauges("backup_age_seconds", "How old the newest backup of each kind is; NaN if there is none", backupAges);
         gauge("epoch", "Rises with each reset of the memory tables", status.epoch());
         gauge(
                 "registration",

@@ -12,10 +12,12 @@ import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.cluster.ClusterSettings.Sizes;
 import io.twinlog.node.NodeSettings;
+import io.twinlog.node.leader.ChangeRetention;
 import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.ports.Coverage;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.world.Disk;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -29,6 +31,9 @@ class ResumedDiskCopyTest {
 
     /** The tables take ten seconds to fetch. */
     private static final Sizes SLOW_COPY = new Sizes(1 << 20, 1 << 13, 1 << 20, 1 << 16, 1 << 16, 130_000);
+
+    /** The rows' own changes would double that time. This log is cut all through the copy. */
+    private static final ChangeRetention SHORT_CHANGE_LOG = new ChangeRetention(Duration.ofHours(1), 16_000);
 
     private final List<String> tables = new ArrayList<>(List.of("dropped", "second", "third"));
     private final List<String> sources = new ArrayList<>();
@@ -84,7 +89,9 @@ class ResumedDiskCopyTest {
     private void start(long seed, int deaths) {
         random = new Random(seed);
         cluster = SimulatedCluster.start(
-                seed, 3 + 2 * deaths, node -> new NodeSettings(node.with(SLOW_COPY), EngineSettings.DEFAULT));
+                seed,
+                3 + 2 * deaths,
+                node -> new NodeSettings(node.with(SLOW_COPY), EngineSettings.DEFAULT.with(SHORT_CHANGE_LOG)));
         cluster.setDisks(MILLISECOND, 1 << 13);
         db = cluster.connect();
         for (String table : tables) {

@@ -60,7 +60,8 @@ class ChangeLogTest extends EngineScenario {
 
     @Override
     EngineSettings settings() {
-        return EngineSettings.DEFAULT.with(new ChangeRetention(Duration.ofSeconds(KEPT_SECONDS), KEPT_BYTES));
+        return EngineSettings.withBudgets(64 << 20, 8 << 20, 1 << 20)
+                .with(new ChangeRetention(Duration.ofSeconds(KEPT_SECONDS), KEPT_BYTES));
     }
 
     private Heard watch(Twinlog client, @Nullable Version after, String... tables) {
@@ -76,11 +77,15 @@ class ChangeLogTest extends EngineScenario {
         return await(increment(db, id, tables)).version();
     }
 
+    /** A node may come back with all of a short memory log, so this pushes that out of the history too. */
     private void restartInTurn() {
         for (SimulatedNode node : cluster.nodes()) {
             node.kill();
             node.start();
             cluster.awaitReady(cluster.nodes());
+        }
+        for (int write = 0; write < 5; write++) {
+            writeKilobytes(MEMORY, 500);
         }
     }
 

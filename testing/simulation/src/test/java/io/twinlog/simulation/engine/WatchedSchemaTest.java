@@ -156,7 +156,8 @@ class WatchedSchemaTest extends EngineScenario {
         await(cluster.connect().watchAsync(MEMORY, List.of(), seen, this::hear));
         run(steps -> steps.put(MEMORY, row("a", 9)));
         cluster.runFor(5 * SECOND);
-        assertThat(heard).containsExactly("Reset", "Gap", "count=9");
+        assertThat(String.join(" ", heard))
+                .isEqualTo((laterLevel == FeatureLevel.RELEASE_0_6 ? "Gap " : "") + "Reset Gap count=9");
 
         heard.clear();
         reset();
