@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that a node tells every other of itself.
  *
- * @param configuration before there is a cluster, just the seats that the node was started with
+ * @param config before there is a cluster, just the seats that the node was started with
  * @param highestLevel the highest feature level that this node can follow
  * @param highestLevelWithPullers the same, counting the read replicas that it feeds
  * @param tableLimitBytes how large the memory tables may grow on this node

@@ -56,7 +56,7 @@ sealed interface ChecksumMessage {
      * How far a node has come with a full comparison. It is repeated to the lock manager until a {@link Verdict} comes.
      *
      * @param progress grows while the node works on it
-     * @param tallies empty until it has finished
+     * @param digests empty until it has finished
      */
     record Findings(
             long verification,
