@@ -187,7 +187,6 @@ final class Prefetcher {
         for (int step = TreeNode.LATER_STEPS / 2; step > 0; step /= 2) {
             advanceAll(entered, step);
         }
-        loadTiedSeparators(entered);
         for (int i = 0; i < entered; i++) {
             leave(numbers[i], cells[i], probes[i]);
         }
@@ -219,19 +218,6 @@ final class Prefetcher {
         for (int i = 0; i < size; i++) {
             cells[i] = TreeNode.advance(cells[i], step, probes[i]);
         }
-    }
-
-    /** In an index with many rows for each value, most searches have to compare a whole separator or two. */
-    private void loadTiedSeparators(int size) {
-        for (int i = 0; i < size; i++) {
-            long node = places[inTrees.numbers[i]];
-            int index = TreeNode.indexOfCell(node, cells[i]);
-            int end = TreeNode.isInner(node) ? Math.min(index + MAX_ROWS_PER_KEY, TreeNode.count(node)) : 0;
-            for (; index < end && TreeNode.ties(node, index, probes[i]); index++) {
-                warmer.addRange(TreeNode.separator(node, index), SizeClass.LINE_BYTES / 2);
-            }
-        }
-        warmer.load();
     }
 
     /** From an inner node, leaves the cell of the child as the search's place. */

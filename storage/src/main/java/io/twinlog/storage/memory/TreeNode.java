@@ -182,7 +182,7 @@ final class TreeNode {
         int count = count(node);
         int low = Math.min(lower, count);
         int high = low;
-        while (high < count && ties(node, high, probe)) {
+        while (high < count && (Memory.getLong(entryCell(node, high)) ^ probe) >>> 1 == 0) {
             high++;
         }
         while (low < high) {
@@ -194,11 +194,6 @@ final class TreeNode {
             }
         }
         return low;
-    }
-
-    /** Whether only the whole separator of an inner node's entry can tell on which side the key lies. */
-    static boolean ties(long node, int index, long probe) {
-        return (Memory.getLong(entryCell(node, index)) ^ probe) >>> 1 == 0;
     }
 
     /** One step of a binary search, with no branch: moves the cell on by {@code step} entries if they are all lower. */
