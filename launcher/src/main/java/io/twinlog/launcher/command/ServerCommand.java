@@ -66,6 +66,7 @@ public final class ServerCommand implements Callable<Integer> {
         Server server = Server.start(settings, SystemClock.ofWholeProcess(), this::halt);
         System.setErr(new PrintStream(log, true, System.err.charset()));
         StopSignals.handle(() -> stop(server), this::force);
+        ThreadTuner.start(settings.workers() + 1);
         LOG.info(
                 "{} listens on {}, and for HTTP on {}",
                 server.name(),

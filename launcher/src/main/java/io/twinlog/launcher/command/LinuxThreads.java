@@ -1,0 +1,84 @@
+package io.twinlog.launcher.command;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The kernel's view of this process's threads. No call needs a privilege, and one that is refused changes nothing. */
+final class LinuxThreads implements ThreadTuner.Scheduler {
+    private static final Path TASKS = Path.of("/proc/self/task");
+    private static final int MASK_WORDS = 64;
+    private static final int SCHED_BATCH = 3;
+    private static final int PRIO_PROCESS = 0;
+
+    /** Such a thread still gets a tenth of a busy core. */
+    private static final int NICENESS = 10;
+
+    private static final MethodHandle SYSTEM_CALL =
+            Linker.nativeLinker().downcallHandle(FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
+
+    @Override
+    public Map<Integer, String> names() throws IOException {
+        Map<Integer, String> names = new TreeMap<>();
+        try (DirectoryStream<Path> tasks = Files.newDirectoryStream(TASKS)) {
+            for (Path task : tasks) {
+                names.put(
+                        Integer.valueOf(task.getFileName().toString()),
+                        Files.readString(task.resolve("comm")).strip());
+            }
+        }
+        return names;
+    }
+
+    @Override
+    public ThreadTuner.Times times(int thread) throws IOException {
+        String[] fields = Files.readString(TASKS.resolve(thread + "/schedstat")).split(" ", -1);
+        return new ThreadTuner.Times(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+    }
+
+    @Override
+    public BitSet cores() {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORDS);
+            call("sched_getaffinity", (int) ProcessHandle.current().pid(), mask.byteSize(), mask.address());
+            return BitSet.valueOf(mask.toArray(JAVA_LONG));
+        }
+    }
+
+    @Override
+    public void confine(int thread, BitSet cores) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mask = arena.allocateFrom(JAVA_LONG, cores.toLongArray());
+            call("sched_setaffinity", thread, mask.byteSize(), mask.address());
+        }
+    }
+
+    @Override
+    public void lowerPriority(int thread) {
+        try (Arena arena = Arena.ofConfined()) {
+            call("sched_setscheduler", thread, SCHED_BATCH, arena.allocate(JAVA_INT).address());
+            call("setpriority", PRIO_PROCESS, thread, NICENESS);
+        }
+    }
+
+    private static void call(String name, int first, long second, long third) {
+        try {
+            var _ = (int) SYSTEM_CALL.invokeExact(
+                    Linker.nativeLinker().defaultLookup().findOrThrow(name), first, second, third);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call " + name, e);
+        }
+    }
+}
