@@ -45,6 +45,9 @@ final class Sequencer {
     private static final long BEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final int CALLERS_FOR_A_BEAT = 8;
 
+    /** So many calls share an entry's cost well enough that it may leave after half a beat. */
+    private static final int CALLS_FOR_HALF_A_BEAT = 256;
+
     /** An entry that was proposed, with the rows that it replaced and the state after it. */
     private record Proposed(long index, ByteBuffer entry, ByteSink undo, LogWatermark after, HeldAnswers answers) {
         long bytes() {
@@ -258,7 +261,8 @@ final class Sequencer {
     }
 
     private long nextBeatAt() {
-        return urgent || locks.isContended() ? Long.MIN_VALUE : pacer.pausedUntil();
+        long beatAt = urgent || locks.isContended() ? Long.MIN_VALUE : pacer.pausedUntil();
+        return open.count() < CALLS_FOR_HALF_A_BEAT || beatAt == Long.MIN_VALUE ? beatAt : beatAt - BEAT_NANOS / 2;
     }
 
     /** The nanoseconds until the open entry should be proposed; zero for now. */
