@@ -68,13 +68,17 @@ final class TestEndpoint implements PeerNetwork.Listener, LoopRequests, AutoClos
     }
 
     TestEndpoint(int wantedPort, SeatPort.Guard guard) throws IOException {
+        this(wantedPort, guard, HeapGauge.NONE);
+    }
+
+    TestEndpoint(int wantedPort, SeatPort.Guard guard, HeapGauge heap) throws IOException {
         peers = new TcpPeerNetwork(loop, guard.tls(), PeerAdmission.OPEN);
         peers.deliverTo(this);
         Clock clock = new SystemClock();
         Safepoint safepoint = new Safepoint(workers, clock);
         diskRows = new DiskRows(safepoint, 1, 1 << 10, 1 << 10);
         WorkerGroup place =
-                new WorkerGroup(clock, HeapGauge.NONE, workers, safepoint, budget, diskRows, new Counters());
+                new WorkerGroup(clock, heap, workers, safepoint, budget, diskRows, new Counters());
         place.note(false, EPOCH, 0);
         workers.assignTo(IntStream.range(0, workers.workers())
                 .mapToObj(number -> new Worker(number, place, this))
