@@ -34,9 +34,12 @@ final class LinuxThreads implements ThreadTuner.Scheduler {
         Map<Integer, String> names = new TreeMap<>();
         try (DirectoryStream<Path> tasks = Files.newDirectoryStream(TASKS)) {
             for (Path task : tasks) {
-                names.put(
-                        Integer.valueOf(task.getFileName().toString()),
-                        Files.readString(task.resolve("comm")).strip());
+                try {
+                    String name = Files.readString(task.resolve("comm")).strip();
+                    names.put(Integer.valueOf(task.getFileName().toString()), name);
+                } catch (IOException ended) {
+                    // The thread has ended since it was listed.
+                }
             }
         }
         return names;
@@ -68,7 +71,11 @@ final class LinuxThreads implements ThreadTuner.Scheduler {
     @Override
     public void lowerPriority(int thread) {
         try (Arena arena = Arena.ofConfined()) {
-            call("sched_setscheduler", thread, SCHED_BATCH, arena.allocate(JAVA_INT).address());
+            call(
+                    "sched_setscheduler",
+                    thread,
+                    SCHED_BATCH,
+                    arena.allocate(JAVA_INT).address());
             call("setpriority", PRIO_PROCESS, thread, NICENESS);
         }
     }

@@ -76,7 +76,7 @@ final class ThreadTuner {
             }
             measure(nowNanos - lastNanos);
         } catch (IOException e) {
-            LOG.debug("A thread has just ended, or the kernel does not time threads", e);
+            LOG.debug("The kernel does not time threads, so none is pinned", e);
         }
         lastNanos = nowNanos;
     }

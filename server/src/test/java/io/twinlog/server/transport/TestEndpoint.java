@@ -77,8 +77,7 @@ final class TestEndpoint implements PeerNetwork.Listener, LoopRequests, AutoClos
         Clock clock = new SystemClock();
         Safepoint safepoint = new Safepoint(workers, clock);
         diskRows = new DiskRows(safepoint, 1, 1 << 10, 1 << 10);
-        WorkerGroup place =
-                new WorkerGroup(clock, heap, workers, safepoint, budget, diskRows, new Counters());
+        WorkerGroup place = new WorkerGroup(clock, heap, workers, safepoint, budget, diskRows, new Counters());
         place.note(false, EPOCH, 0);
         workers.assignTo(IntStream.range(0, workers.workers())
                 .mapToObj(number -> new Worker(number, place, this))
