@@ -49,6 +49,7 @@ final class ConnectBenchmark {
                 System.out.println("stock " + time(stock, drivers, first, devices) + "    plugin "
                         + time(plugged, drivers, first, devices));
             }
+            plugged.forEach(broker -> broker.log().lines().filter(line -> line.contains("being refused")).forEach(System.err::println));
         } finally {
             stock.forEach(BrokerProcess::close);
             plugged.forEach(BrokerProcess::close);
@@ -101,13 +102,14 @@ final class ConnectBenchmark {
             drivers.get(i)
                     .replaceFleet(brokers.get(i).port, first + devices * i / count, first + devices * (i + 1) / count);
         }
+        int refusals = 0;
         for (ConnectDriver driver : drivers) {
-            driver.awaitFleet();
+            refusals += driver.awaitFleet();
         }
-        String figures = "%5d ms (%5d ms of CPU)"
+        String figures = "%5d ms (%5d of CPU, %d retries)"
                 .formatted(
                         (System.nanoTime() - began) / 1_000_000,
-                        processorTime(brokers).minus(before).toMillis());
+                        processorTime(brokers).minus(before).toMillis(), refusals);
         for (ConnectDriver driver : drivers) {
             driver.replaceFleet(0, 0, 0);
         }

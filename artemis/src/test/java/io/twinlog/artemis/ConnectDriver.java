@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -19,6 +20,8 @@ import java.util.stream.IntStream;
 final class ConnectDriver implements AutoCloseable {
     private static final int DIALLERS = 4;
     private static final byte[] ACCEPTED = {0x20, 2, 0, 0};
+    private static final byte[] UNAVAILABLE = {0x20, 2, 0, 3};
+    private static final int MOST_TRIES = 10;
 
     private final Process process;
 
@@ -38,8 +41,9 @@ final class ConnectDriver implements AutoCloseable {
         process.outputWriter().flush();
     }
 
-    void awaitFleet() throws IOException {
-        Objects.requireNonNull(process.inputReader().readLine(), "the driver has failed");
+    /** Returns how often a device was told to try again. */
+    int awaitFleet() throws IOException {
+        return Integer.parseInt(Objects.requireNonNull(process.inputReader().readLine(), "the driver has failed"));
     }
 
     @Override
@@ -48,31 +52,48 @@ final class ConnectDriver implements AutoCloseable {
     }
 
     public static void main(String[] arguments) throws IOException {
-        List<Socket> fleet = List.of();
+        List<Socket> fleet = new ArrayList<>();
         for (Scanner orders = new Scanner(System.in, UTF_8); orders.hasNextInt(); ) {
             disconnect(fleet);
-            fleet = connect(orders.nextInt(), orders.nextInt(), orders.nextInt());
-            System.out.println("done");
+            fleet.clear();
+            int port = orders.nextInt();
+            List<Integer> waiting =
+                    IntStream.range(orders.nextInt(), orders.nextInt()).boxed().toList();
+            int refusals = 0;
+            for (int tries = 0; !waiting.isEmpty(); tries++) {
+                if (tries == MOST_TRIES) {
+                    throw new IllegalStateException(waiting.size() + " devices are refused again and again");
+                }
+                waiting = connect(port, waiting, fleet);
+                refusals += waiting.size();
+            }
+            System.out.println(refusals);
         }
     }
 
-    private static List<Socket> connect(int port, int first, int end) throws IOException {
-        List<CompletableFuture<List<Socket>>> parts = IntStream.range(0, DIALLERS)
-                .mapToObj(part -> CompletableFuture.supplyAsync(
-                        () -> IntStream.iterate(first + part, number -> number < end, number -> number + DIALLERS)
-                                .mapToObj(number -> dial(port, "u" + number))
-                                .toList(),
+    /** Returns the devices that must try again. */
+    private static List<Integer> connect(int port, List<Integer> devices, List<Socket> fleet) throws IOException {
+        Socket[] sockets = new Socket[devices.size()];
+        IntStream.range(0, DIALLERS)
+                .mapToObj(part -> CompletableFuture.runAsync(
+                        () -> IntStream.iterate(part, i -> i < sockets.length, i -> i + DIALLERS)
+                                .forEach(i -> sockets[i] = dial(port, "u" + devices.get(i))),
                         task -> new Thread(task).start()))
-                .toList();
-        List<Socket> fleet =
-                parts.stream().flatMap(part -> part.join().stream()).toList();
-        for (Socket device : fleet) {
-            byte[] answer = device.getInputStream().readNBytes(ACCEPTED.length);
-            if (!Arrays.equals(answer, ACCEPTED)) {
+                .toList()
+                .forEach(CompletableFuture::join);
+        List<Integer> refused = new ArrayList<>();
+        for (int i = 0; i < sockets.length; i++) {
+            byte[] answer = sockets[i].getInputStream().readNBytes(ACCEPTED.length);
+            if (Arrays.equals(answer, ACCEPTED)) {
+                fleet.add(sockets[i]);
+            } else if (Arrays.equals(answer, UNAVAILABLE)) {
+                sockets[i].close();
+                refused.add(devices.get(i));
+            } else {
                 throw new IllegalStateException("the broker answered " + Arrays.toString(answer));
             }
         }
-        return fleet;
+        return refused;
     }
 
     private static void disconnect(List<Socket> fleet) throws IOException {
