@@ -125,6 +125,11 @@ final class ConnectionLogins {
                 accepted(connection).filter(last -> last.user().equals(user)).orElse(null);
         if (given == null) {
             Optional.ofNullable(ofOtherProtocols.getIfPresent(connection)).ifPresent(Tracked::onOtherUser);
+            Login mqtt = ofMqtt(connection);
+            if (mqtt != null && mqtt.roles().isPresent()) {
+                // Artemis may remember another module's roles, from before the user had a row.
+                Credentials.in(connection.getSubject()).forEach(old -> caches.forget(Set.of(old.user())));
+            }
             return;
         }
         Optional<Set<String>> roles = connection instanceof MQTTConnection

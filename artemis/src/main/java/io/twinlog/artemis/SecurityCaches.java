@@ -11,7 +11,10 @@ import org.apache.activemq.artemis.core.server.ActiveMQServer;
 record SecurityCaches(ActiveMQServer server) {
     /** Otherwise a connection that was closed for a lost role could come back, and subscribe with it for good. */
     void forget(Set<String> users) {
-        forgetLogins(entry -> isOfAny(entry.getB(), users));
+        // A sweep for each batch of a crowd would hold up the one thread that reads the users.
+        if (!users.isEmpty()) {
+            forgetLogins(entry -> isOfAny(entry.getB(), users));
+        }
         if (server.getSecurityStore() instanceof SecurityStoreImpl security) {
             security.invalidateAuthorizationCache();
         }

@@ -171,7 +171,7 @@ class FleetRulesTest {
                 };
             }
         };
-        for (String user : List.of("legacy", "barred")) {
+        for (String user : List.of("legacy", "barred", "moved")) {
             modules.addUser(user, "key");
             modules.addRole(user, "devices");
         }
@@ -577,6 +577,16 @@ class FleetRulesTest {
 
         db.put("fleet_users", with("name", "legacy").and("enabled", false));
         await(() -> !second.client.isConnected());
+    }
+
+    @Test
+    void aUserThatMovesBetweenTwoConnectionsLeavesItsOldRoles() throws Exception {
+        device(east, "moved", "moved", true).client.disconnect();
+        await(() -> db.get("fleet_clients", with("id", "moved")).isEmpty());
+        addUser("moved", "#");
+        db.transact(transaction -> transaction.update("fleet_users", with("name", "moved").and("roles", "")));
+
+        assertThat(device(east, "moved", "moved", true).subscribe("news")).isEqualTo(REFUSED);
     }
 
     @Test

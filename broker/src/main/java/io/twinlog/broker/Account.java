@@ -14,6 +14,8 @@ final class Account extends Chain<Account> {
     volatile User row = User.MISSING;
     /** The row was read no later than this. */
     Version readBy = Version.ZERO;
+    /** Whether some login has been judged by its row. */
+    boolean isInUse;
 
     Account(String user) {
         this.user = user;

@@ -59,7 +59,10 @@ public final class Broker implements AutoCloseable {
             return this;
         }
 
-        /** For a broker that caches logins. It hears of users that have changed or come into use, before any verdict on them. */
+        /**
+         * For a broker that caches logins. It is called when users have changed or come into use, before any verdict on them, and
+         * is given those that have changed. Compare a new login's roles with the cached ones yourself.
+         */
         public Builder onNewUsers(Consumer<Set<String>> listener) {
             onNewUsers = listener;
             return this;

@@ -1,5 +1,6 @@
 package io.twinlog.broker;
 
+import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.broker.Login.Kind;
@@ -85,7 +86,7 @@ public final class Logins implements AutoCloseable {
     private final Consumer<Set<String>> onNewRows;
     private final Times times;
 
-    /** @param onNewRows hears of users that have changed or come into use, before any of their logins is accepted or revoked */
+    /** @param onNewRows see {@link Broker.Builder#onNewUsers} */
     Logins(
             Function<List<String>, CompletableFuture<List<User>>> table,
             Supplier<Version> latestRead,
@@ -242,6 +243,7 @@ public final class Logins implements AutoCloseable {
 
     private void onAnswer(List<String> users, List<User> rows) {
         Map<String, User> former = new HashMap<>();
+        Set<String> changed = new HashSet<>();
         for (int i = 0; i < users.size(); i++) {
             Account account = accounts.get(users.get(i));
             if (account == null) {
@@ -251,10 +253,13 @@ public final class Logins implements AutoCloseable {
             if (!account.row.equals(rows.get(i))) {
                 former.put(users.get(i), account.row);
                 members.setRow(account, rows.get(i));
+                if (account.isInUse) {
+                    changed.add(users.get(i));
+                }
             }
         }
         if (!former.isEmpty()) {
-            onNewRows.accept(former.keySet());
+            onNewRows.accept(changed);
         }
         former.forEach((user, row) -> judgeAll(Objects.requireNonNull(accounts.get(user)), row));
     }
@@ -271,6 +276,7 @@ public final class Logins implements AutoCloseable {
     }
 
     private void judge(Login login, Account account) {
+        account.isInUse = true;
         User row = account.row;
         PasswordHash match = login.match;
         if (login.listener == null) {
