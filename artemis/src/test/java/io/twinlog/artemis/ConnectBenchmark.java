@@ -49,7 +49,10 @@ final class ConnectBenchmark {
                 System.out.println("stock " + time(stock, drivers, first, devices) + "    plugin "
                         + time(plugged, drivers, first, devices));
             }
-            plugged.forEach(broker -> broker.log().lines().filter(line -> line.contains("being refused")).forEach(System.err::println));
+            plugged.forEach(broker -> broker.log()
+                    .lines()
+                    .filter(line -> line.contains("being refused"))
+                    .forEach(System.err::println));
         } finally {
             stock.forEach(BrokerProcess::close);
             plugged.forEach(BrokerProcess::close);
@@ -109,7 +112,8 @@ final class ConnectBenchmark {
         String figures = "%5d ms (%5d of CPU, %d retries)"
                 .formatted(
                         (System.nanoTime() - began) / 1_000_000,
-                        processorTime(brokers).minus(before).toMillis(), refusals);
+                        processorTime(brokers).minus(before).toMillis(),
+                        refusals);
         for (ConnectDriver driver : drivers) {
             driver.replaceFleet(0, 0, 0);
         }

@@ -584,7 +584,8 @@ class FleetRulesTest {
         device(east, "moved", "moved", true).client.disconnect();
         await(() -> db.get("fleet_clients", with("id", "moved")).isEmpty());
         addUser("moved", "#");
-        db.transact(transaction -> transaction.update("fleet_users", with("name", "moved").and("roles", "")));
+        db.transact(transaction ->
+                transaction.update("fleet_users", with("name", "moved").and("roles", "")));
 
         assertThat(device(east, "moved", "moved", true).subscribe("news")).isEqualTo(REFUSED);
     }

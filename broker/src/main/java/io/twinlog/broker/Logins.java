@@ -1,6 +1,5 @@
 package io.twinlog.broker;
 
-import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.broker.Login.Kind;
@@ -14,6 +13,7 @@ import io.twinlog.protocol.Version;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

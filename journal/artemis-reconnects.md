@@ -1,0 +1,50 @@
+# A fleet that reconnects to Artemis
+
+**Problem.** 10,000 devices took 1.2 to 1.7 times as long to get into a broker with the plugin as into a stock one ([those runs](broker-rules.md#a-fleet-that-reconnects-to-artemis)). The aim is 1.15, also for 50,000 devices and three brokers.
+
+## Where the time went
+
+These are profiles of `ConnectBenchmark 10000 1 7` over its third to sixth rounds, disconnects included, in ms of CPU. Each is one run on eight cores of a crowded machine.
+
+| | stock | plugin, 458f8f33 | plugin, 2f779df6 |
+| --- | --- | --- | --- |
+| The sockets' threads | 9,700 | 16,300 | 15,100 |
+| Artemis's pool, and its threads for closes | 5,600 | 10,900 | 9,200 |
+| The thread of the logins | | 3,600 | 3,100 |
+| Twinlog's client | | 2,600 | 2,200 |
+| The upkeep of caches | under 500 | 2,200 | 700 |
+| The collector | about 2,400 | 6,900 | about 4,400 |
+| The compiler | 5,600 | 20,800 | 18,400 |
+| **All** | 23,800 | 64,100 | 53,600 |
+
+Talking to Twinlog is a small part. The largest is the compiler, which has more code to compile and on busy cores was still at it after 60,000 devices. It was not repeating itself: 109 of about 1,100 compilations were undone.
+
+| change | what that part had cost, ms |
+| --- | --- |
+| A connection's login hangs on its socket, and not in two maps with weak keys | 900, and 1,500 of upkeep |
+| The decoders of a thread share one pipeline, where each had its own | 1,000, and its share of the collector |
+| A step of the admission that is already done goes on at once, and any other takes one task, not two | 300 less |
+| [A close holds no thread of the pool](bugs/b1-closes-hold-the-brokers-pool.md) | It moved 2,000 to Artemis's own threads |
+| Artemis's cache of logins is swept only for users that have changed, and no longer for each batch of new ones | 1,100. It came after the last column |
+
+The sweep mattered more than its size, since it was over a third of the one thread that reads users. With it, three new brokers that shared eight busy cores with their nodes refused 27,927 CONNECTs of 50,000 devices, whose reads had waited 5 s.
+
+**Not done.** Leaving out the trial login where no other module, plugin or router could object would save up to a tenth of the work. The plugin cannot see all that may object, such as a cached denial or a reloaded `login.config`, and a wrong guess lets a refused client displace a device.
+
+## The six private fields
+
+Each was looked for in the public hooks of Artemis 2.58's source. None has one that keeps the promises, so all stay.
+
+| field | what it is for | the nearest public way, and its flaw |
+| --- | --- | --- |
+| The handler's `mqttMessageActor` | To know when Artemis is done with a departed client's packets | An actor of our own on the public `act`. Interceptors, pings and bad packets are handled before that, by methods that are not public |
+| The handler's `protocolManager` | The acceptor's settings and interceptors | Finding the acceptor by the socket's port. Two may share a port on different hosts |
+| The connection's `destroyed` | To see that another plugin has turned the client away | `isDestroyed` reads a field that MQTT never sets, and a departed client's socket is closed anyway |
+| The transport's `router` | To ask a router only once | None. One that takes turns would send away a client that has just displaced another |
+| The session's `securityStore` | Permissions | [Five hooks, each too late or too blind](broker-rules.md#artemiss-hooks) |
+| The JAAS handler's `remotingConnection` | To know which connection logs in | `ClientIDCallback` gives an ID that two connections may share, and that other protocols set later |
+
+## Faults during a wave
+
+Three brokers and three nodes ran as processes, with 156 steady connections. Sixty threads connected 3,859 IDs, two in three of them twice, with both versions of MQTT and both kinds of session.
+Meanwhile the lock manager was killed, then two nodes, then all three for a minute. In this one run no steady connection was dropped, each ID ended with its latest connection alone, and all 14,930 messages arrived once and in order. The slowest publish took 0.13 s.
