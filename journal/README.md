@@ -31,6 +31,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [When an entry is proposed, and when answers leave](pacing.md)
 - [Beats, and three workers on small machines](beats.md)
 - [A thread for each core](thread-per-core.md)
+- [The slowest 1% on three cores](tail-latency.md)
 - [A client that cannot reach the lock manager](detours.md)
 
 ## Running transactions

@@ -1,6 +1,6 @@
 # A thread for each core
 
-This follows [beats](beats.md). Nine nodes have three cores each, with TLS, and run the wave on two million devices.
+This follows [beats](beats.md), and [tail-latency.md](tail-latency.md) goes on from it. Nine nodes have three cores each, with TLS, and run the wave on two million devices.
 
 **Result.** The wave holds 238,000 a second with p99 within 10 ms, so **the aim of 400,000 is missed**. Two cores a node run it flat out at 368,000, against an aim of 400,000.
 One caller on three nodes made 1,455 calls a second, against 1,366 with 0.5.0. Each is one run with no wrong answer, and includes the work on the path of a call.

@@ -182,6 +182,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [`onlyWhile` gave "unknown" for a commit whose record was there](k11-only-while-gives-unknown.md) | Fixed |
 | [A client that was away for 2 s lost its outcomes when others filled the room](k11-records-are-dropped-early.md) | Fixed |
 | [Two programs in one transaction stopped the nodes](n1-two-programs-stop-the-nodes.md) | Fixed |
+| [The heap's guard slept after a worker changed threads](heap-guard-sleeps-after-a-move.md) | Fixed |
 | [A read of rows with added columns filled the heap](n2-added-defaults-fill-the-heap.md) | Fixed |
 | [Plans copied parts of the schema](n3-plans-copy-the-schema.md) | Fixed |
 | [The keys that a run missed on disk filled the heap](n4-missed-keys-fill-the-heap.md) | Fixed |
