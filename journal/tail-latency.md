@@ -5,7 +5,7 @@ They ran at about 400,000 a second flat out, but three searches for the highest 
 
 ## How it was measured
 
-A trial build, which is not in this history, stamped one call in 64 at twelve points, in the driver, the lock manager and the relay. Those stamps were lined up with each JVM's safepoints and deoptimizations, and with the kernel's context switches.
+A trial build (the patch in 28312430) stamped one call in 64 at twelve points, in the driver, the lock manager and the relay. Those stamps were lined up with each JVM's safepoints and deoptimizations, and with the kernel's context switches.
 Settings changed every second, in turn, on one cluster. These runs ended before the final audit. Hosts differed a lot, so compare figures only within a row.
 
 | stage, ms | at first, the slowest 2% at 300,000 | later, the slowest 2% at 400,000 | later, the mean at 340,000 |
