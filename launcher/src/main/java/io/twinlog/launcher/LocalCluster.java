@@ -196,7 +196,7 @@ public final class LocalCluster implements AutoCloseable {
         String seats =
                 nodes.stream().map(node -> node.name() + "=" + node.seat()).collect(Collectors.joining(","));
         boolean crowded = nodes.size() > Runtime.getRuntime().availableProcessors();
-        nodes(targets).forEach(node -> process(node).start(node, seats, crowded));
+        nodes(targets).forEach(node -> process(node).start(node, seats, crowded && !node.isPinned()));
     }
 
     /** SIGKILL, to all at once. Returns when they are gone. */

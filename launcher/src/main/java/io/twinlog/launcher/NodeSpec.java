@@ -50,6 +50,11 @@ public record NodeSpec(
         return new NodeSpec(name, rack, seat, http, command, jvmFlags, flags);
     }
 
+    /** Whether it has cores of its own, which may be others than this process has. */
+    boolean isPinned() {
+        return prefix.contains("taskset");
+    }
+
     public NodeSpec withJvmFlags(List<String> newFlags) {
         return new NodeSpec(name, rack, seat, http, prefix, newFlags, flags);
     }
