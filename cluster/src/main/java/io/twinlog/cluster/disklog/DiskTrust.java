@@ -17,6 +17,7 @@ import io.twinlog.raft.Progress;
 import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftLog;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class DiskTrust {
     private final ClusterContext context;
     private final Peers peers;
     private final Supplier<List<String>> declaredLost;
+    private final BooleanSupplier up;
     private Trust trust = Trust.SOUND;
     /** Why the disk is barred; empty if it is not. */
     private String bar = "";
@@ -57,10 +59,11 @@ public final class DiskTrust {
     /** The first term of the era that this disk went on in, or zero. It spreads as a fence does. */
     private long eraTerm;
 
-    public DiskTrust(ClusterContext context, Peers peers, Supplier<List<String>> declaredLost) {
+    public DiskTrust(ClusterContext context, Peers peers, Supplier<List<String>> declaredLost, BooleanSupplier up) {
         this.context = context;
         this.peers = peers;
         this.declaredLost = declaredLost;
+        this.up = up;
         this.flushCounter = new FlushCounter(context.ports.logStore().flushCounter(context.name()));
         this.declaredOld = context.settings.diskRestored();
     }
@@ -297,12 +300,13 @@ public final class DiskTrust {
         open.review(recoveryQuorum, raft);
         awaited = open.awaited();
         // Nothing says that this disk is old, but only the seats that were declared lost could rule it out.
-        // A memory log that still has a leader is not given up for that: its members have watched the disks.
+        // A memory log that still has a majority is not given up for that: its members have watched the disks.
         if (open.restsOnOperatorsWord()
                 && !pardoned
                 && trust == Trust.SOUND
                 && !recoveryQuorum.goesOnWithoutUs()
-                && !recoveryQuorum.anyoneLed()) {
+                && !recoveryQuorum.anyoneLed()
+                && !recoveryQuorum.majorityIsUp(up.getAsBoolean())) {
             beginEra(recoveryQuorum, raft.term());
             raft.advanceTerm(eraTerm);
         }

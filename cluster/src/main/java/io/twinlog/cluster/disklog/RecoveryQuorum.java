@@ -161,6 +161,15 @@ final class RecoveryQuorum {
         return witnesses.stream().anyMatch(peer -> peer.report().memoryLed());
     }
 
+    /** Whether the memory log can elect a leader from those that answer, even if it has none at the moment. */
+    boolean majorityIsUp(boolean selfUp) {
+        List<String> up = answering.stream()
+                .filter(peer -> peer.inOurEpoch() && peer.standing().up())
+                .map(peer -> peer.seat)
+                .toList();
+        return context.config().hasMajority(seat -> seat.equals(context.name()) ? selfUp : up.contains(seat));
+    }
+
     /** The seats that could still know more, and are not declared lost. A seat with a blank disk knows nothing. */
     List<String> unheard() {
         Configuration voters = newest(sources()).voters();

@@ -88,7 +88,7 @@ final class SeatedNode implements Participant {
         Witness witness = new Witness(context, peers);
         this.orders = new AdminOperations(context);
         this.disk = new DiskReplica(
-                context, peers, witness, new DiskTrust(context, peers, orders::declaredLost), diskMachine);
+                context, peers, witness, new DiskTrust(context, peers, orders::declaredLost, this::isUp), diskMachine);
         this.members = new Members(context, peers, disk, tables);
         this.crashDetector = new CrashDetector(context, peers);
         this.gossip = new Gossip(context, peers, witness, crashDetector, this::report);
@@ -474,5 +474,9 @@ final class SeatedNode implements Participant {
         if (member != null && member.group.raft.isLeader()) {
             reply.accept(reconfigurator.carryOut(order, member, standing()));
         }
+    }
+
+    private boolean isUp() {
+        return members.up();
     }
 }

@@ -51,6 +51,35 @@ class RestartedDisksTest {
         assertThat(read(DISK)).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20})
+    void aDeclarationKeepsTheMemoryTablesOfAMajorityThatHasYetToElectALeader(long seed) {
+        use(SimulatedCluster.start(seed, 5));
+        List<SimulatedNode> followers = cluster.nodesExcept(List.of(cluster.awaitLeader()));
+        SimulatedNode lost = followers.get(0);
+        SimulatedNode first = followers.get(1);
+        SimulatedNode second = followers.get(2);
+        lost.cutPower();
+        // With only two working disks beside it, the first comes up but is not confirmed.
+        second.logDisk().setFull(true);
+        first.kill();
+        first.start();
+        cluster.await("it is up", () -> first.node().cluster().up());
+        cluster.isolate(List.of(first));
+        second.kill();
+        second.logDisk().setFull(false);
+        second.start();
+        cluster.runFor(SECOND);
+
+        var declaration = cluster.declareLost(second, List.of(lost));
+        cluster.heal();
+
+        assertThat(cluster.await(declaration).done()).isTrue();
+        cluster.awaitReady(cluster.nodesExcept(List.of(lost)));
+        assertThat(status(first).epoch()).isOne();
+        assertThat(read(MEMORY)).isOne();
+    }
+
     @Test
     void theReturnOfTheLastSeatEndsTheWaitWithNoEra() {
         use(SimulatedCluster.start(1, 3, RestartedDisksTest::losingSilentSeats));
