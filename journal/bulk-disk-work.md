@@ -45,3 +45,19 @@ Publishes stay at the gate. Without it the recent writes would need a lock and m
 - The lowest priority for RocksDB's merges was switched on and off six times in one load. The machine's noise hid any difference.
 - Untried: a commit passes through the tables' memtable twice, first in the outbox, which halves the size of level 0's files. And the writer waits for each flush of the tables.
 - A unique index still checks each entry with a scan, in pages of 256 rows.
+
+## Second round
+
+All figures are from crowded cores, where a load reached only 8 to 13 MB a second.
+
+| Change | Gain |
+| --- | --- |
+| Memtables grow in blocks of 128 KiB, and writes reuse one native batch. Both were over the size from which `malloc` maps fresh pages | Page faults and `munmap` had been 22% of a node's CPU in a load of 4 KB rows, and over 3% with rows of 500 B. In the latter they left the twenty largest entries of the profile. The rate did not show it |
+| A page of an index ends at the last key that the store returned, so the next is read while it runs. Its read skips the trial of 32 rows, and the build has four shares of the disk log | 500,000 rows took 6.8 and 8.8 s, against 11.5 and 12.2 s on 0c743ac8 |
+
+A page that has an end takes in rows that were added meanwhile. Otherwise any insert would void the pages after it.
+Reading ahead at first kept the builder from ever writing its note of progress, which `RepeatedFailoversTest` showed.
+
+**The load's targets are still missed.** Its profile is flat: no function has over 3%. The workers take a quarter, the loop a fifth, and RocksDB's threads over a quarter.
+A node wrote 2,600 to 2,800 B for each row of 500 B, and writes 4,500 to 4,800 B now that the tables also hold the change log.
+`BulkLimiter` does not slow one connection on three cores, since that has only one thread anyway. Charging it for the other threads' time would protect the wave, at about a third of the load's rate. That was not tried.

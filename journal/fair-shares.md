@@ -70,3 +70,46 @@ The rest of these are single runs on cores that other work shared.
 | 5,000 TLS clients on eight cores: a busy client's gap | | 16.5 and 6.1 s in that form, and 115 leases ended in the first run |
 
 A later run of that last case shared its cores with seven busy threads. The lead kept moving while the clients connected, and 1,000 leases ended before any kill.
+
+## Bulk calls
+
+The rest was kept by each worker, and two cores have six workers. While a flood rested on one it ran on the next, so the thread never rested. Calls under 12,000 rows of work never caused a rest at all.
+`BulkLimiter` replaced it. While another credential makes small calls, one credential's calls of 250 rows of work or more get a third of the threads' time, on all workers together. That time is measured, since the count of rows is several times too low for disk writes.
+
+`FloodTest` has two workers on one simulated processor. These are the small calls' p50 and p99 in ms:
+
+| | Scans | Counts | Bulk writes | Disk writes |
+| --- | --- | --- | --- | --- |
+| A rest on each worker | 17, 29 | 12, 21 | 9, 15 | 8, 12 |
+| One account for the node, paid after each run | 1.1, 2.4 | 1.0, 22 | 1.0, 13 | 1.1, 2.4 |
+| Paid before each run | 1.1, 2.3 | 12, 22 | 1.0, 10 | 1.1, 2.4 |
+| **And one large call of a session in the queue for large runs** | 1.1, 2.3 | 1.8, 6.2 | 1.3, 4.1 | 1.1, 2.4 |
+
+The flood of scans lost half of its rate, and that of disk writes nothing. Calls that had joined the queue for large runs held a place, and so could not rest. That is what the last row cures.
+
+Limiting bulk calls for the sake of another client of the same credential was written first, and dropped. Under overload, clients that mix both kinds would have limited each other to a third of the node.
+
+A session whose last call was bulk now gets one call in a turn. With it, the peak of disk writes of 50 rows in `CollapseTest` rose from 98 and 230 a second, for the two timeouts, to 388 and 401. Their share under overload rose from 0.89 and 0.83 to 1.14 and 1.11.
+
+`bench measure tenants` ran once on each version, on three nodes of two cores each. Other work took half of those cores or more, and more in the first run, so this shows little:
+
+| p99 in memory, ms | Calm | Calls | Scans | Counts | Bulk writes | Disk writes | Disk counts |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0c743ac8, where the lead moved twice | 76 | 512 | 7,315 | 109 | 398 | 279 | 436 |
+| db722bc2 | 28 | 137 | 78 | 103 | 114 | 124 | 151 |
+
+## What credit does not replace
+
+Each was switched off in turn. Credit counts the calls that the node takes, and a refusal takes one quickly. So wherever the node must refuse to let other calls pass, credit grows just when it should shrink.
+
+| Switched off | Result |
+| --- | --- |
+| The client's rations of refused calls | The simulator, where a refusal is nearly free, showed nothing. `cold-storm` kept 0.03 of its peak, against 0.64, in one run each |
+| The forecast of the wait for disk reads | Calls with timeouts of 300 ms got 41% of what patient ones did, against over 90% |
+| The forecast in `AdmissionQueue`; the lower limit in `DiskBacklog` while waits are long | No scenario failed for these. They stay, since none overloads a slow disk log with short timeouts |
+
+Having the node take no more of a session's calls after a refusal, until one had been served, gave 0.68 in `cold-storm`. That is within the noise, so it was not kept.
+
+**Still missed.** Cold reads keep two thirds of their peak on crowded cores. Scans on any node keep 0.83 in seed 5 of `CollapseTest`, where the peak uses all three nodes. The guess was that a follower stands idle while clients avoid it. It was wrong: all three stay busy.
+
+On 11f9ce58 and a few later commits, 5,000 plain clients and three nodes shared four cores with other work. After one kill all were well in 3.5 s, the slowest call took 2.3 s, and no lease ended.

@@ -67,3 +67,17 @@ Nine linked nodes did not fit, because each writes about 3 GB of its own. A rebu
 Seven minutes of `--user-per-device --fresh-ids` on three nodes took the lock manager to 1,871 MiB (c1fbdfd).
 
 Loading found a hazard too. A follower fell behind, so the other eight kept 12 GB of disk log for it, and their disks filled up. The extra log is now limited by the free room.
+
+## 40 GB, loaded through the client
+
+One seat of 0c743ac8 with the default memory, on eight cores of a machine with two to four times as many busy threads as cores.
+
+| Step | Result |
+| --- | --- |
+| 4 GB of rows of 500 B with scattered keys | 7 to 27 MB a second, and about 12 bytes written for each byte loaded |
+| 36 GB of rows of 4 KB in key order | 40 MB a second throughout, and 4.8 bytes written for each. At most 1,573 MiB resident |
+| A start with none of the tables in the page cache | Ready in 4.2 s |
+| The wave at 20,000 a second through that start, over a million equally busy users | It was 19 s behind at worst, and had caught up after 40 s. Then p99 was 19 to 100 ms, as before the kill. The run was ended before its last check of the tables |
+| Dropping the tables during a `verify` | No space came back in 90 s, since a snapshot was held. After a restart, 7.6 GB came back in 40 s |
+
+The cold run showed [one bug](bugs/a-cold-read-is-refused-for-anothers-flood.md). A drop reads all that it frees. Deleting whole files would be quicker, but could take the file that holds the range's deletion.

@@ -29,3 +29,7 @@ More lanes without the larger listing changed nothing. The last row was at first
 It is in now, with [fair shares](../fair-shares.md): sweeps take turns at the disk as one credential, and a client whose calls queue for the disk is held back instead of refused.
 Sweeps get one share, so several credentials that all flood a saturated disk with expiring rows could still outrun them. That was not tried.
 In one run of the script on crowded cores, the last row still went 3.1 s late.
+
+**The third fix.** A sweep had one commit at a time in a shared disk log, as each writer had, and its deletes of 1,024 rows counted as long fetches, of which four run at a time.
+Deletes now have 512 rows, listings go first among the long reads, and the store's own work has four shares of the disk log. The first two alone made the test with writers that never pause fail, since they halved the sweep's share.
+On crowded cores the script's last row went 0.36 s late, against 2.5 s, in one run each. A fifth to a quarter of the writes were refused in both.
