@@ -149,7 +149,9 @@ final class SecurityWatch implements AutoCloseable {
         findings.keySet().retainAll(addresses.keySet());
         addresses.forEach((seat, address) -> {
             var _ = thread.schedule(
-                    () -> node.probe.apply(address).thenAccept(finding -> note(seat, address, finding)),
+                    () -> {
+                        var _ = node.probe.apply(address).thenAccept(finding -> note(seat, address, finding));
+                    },
                     urgent || tls == null ? 0 : offsetMillis(cluster.node(), seat),
                     TimeUnit.MILLISECONDS);
         });
