@@ -121,3 +121,4 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [The workloads, exactly](workloads.md)
 - [The baseline](baseline.md)
 - [Modules and names](layout.md)
+- [Real power cuts under the redo log](power-cuts.md)

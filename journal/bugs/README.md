@@ -414,3 +414,4 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A filter with a long literal failed with `too_large`](a-long-literal-in-a-filter-is-too-large.md) | Fixed |
 | [Two old disks left the disk log without a leader](two-old-disks-leave-the-disk-log-without-a-leader.md) | Fixed |
 | [Old disks outvoted the only disk with the commits of an era](old-disks-outvote-the-commits-of-an-era.md) | Fixed |
+| [`seats lost` emptied the memory tables of a majority that was up](seats-lost-empties-a-majority-that-is-up.md) | Fixed |
