@@ -97,6 +97,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [The registry](registry.md)
 - [A broker's users: when a connection ends, and who may take its ID](broker-users.md)
 - [A broker's rules: permissions, limits, kicks and sessions](broker-rules.md)
+- [A fleet that reconnects to Artemis, and the private fields that stay](artemis-reconnects.md)
 - [The agent, and imported users](agent.md)
 - [Shared and exclusive queues](shared-queues.md)
 - [What a client sends before its CONNACK](packets-before-the-connack.md)

@@ -17,7 +17,7 @@ These are profiles of `ConnectBenchmark 10000 1 7` over its third to sixth round
 | The compiler | 5,600 | 20,800 | 18,400 |
 | **All** | 23,800 | 64,100 | 53,600 |
 
-Talking to Twinlog is a small part. The largest is the compiler, which has more code to compile and on busy cores was still at it after 60,000 devices. It was not repeating itself: 109 of about 1,100 compilations were undone.
+Talking to Twinlog is a small part. The largest is the compiler, which has more code to compile and on busy cores was still at it after 60,000 devices. It was not repeating itself: there were 109 deoptimizations to about 1,100 compilations by C2.
 
 | change | what that part had cost, ms |
 | --- | --- |
