@@ -62,6 +62,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [Coming back: restarts, copies and lost zones](coming-back.md)
 - [What a call costs the client](client-cost.md)
 - [The processor at the brief's load](light-load.md)
+- [Entries that leave no garbage, and followers that wake less](entry-ring.md)
 - [How many threads run the wave, and where it ends](threads-by-load.md)
 - [Which thread touches which socket](threads-and-sockets.md)
 - [Socket buffers that are kept](socket-buffers.md)

@@ -67,6 +67,32 @@ Rights were already checked once for each prepared program. Deadlines, budgets, 
 - **That escape analysis stays put.** Splitting `readVarLong` in two cost nothing in that program, and 69 B a call on a real node.
 - **That fewer instructions would show.** As [before](wave-limits.md#a-row-write-is-not-short-of-instructions), only waiting less for memory did.
 
+## The path is bound by instructions
+
+A second throwaway program drove a whole node of one seat on one thread, with three workers, a million devices and no sockets. Its profile had the same shape as a real lock manager's.
+Variants took turns of 6,000 calls, and each figure is the median ratio of 70 or 120 turns. A call took 2.6 to 3.8 µs on a crowded machine. Copies of one build differed by up to 1.5%.
+
+| variant | time | kept |
+| --- | --- | --- |
+| 100 devices and 10 users, so that no row misses the cache | -24% | |
+| No loading ahead; none for keys that depend on a row | +42%; +6% | |
+| No latches; no checksums; no lists of leases' rows | 0%; -2%; 0% | |
+| No copies into the window and the watches' history | -0.5% | |
+| Batches of 12 calls instead of 40 | +14% | |
+| A value that no step reads is neither loaded nor copied (47c70a30) | +1% and -2.4%; with the next row, -3.5% and -2.2% | yes |
+| Keys are copied and checked a word at a time | 0% and -0.7% | no |
+| Short copies use no call | +1% | no |
+| The prefetcher loads without its list of lines | +4% | no |
+| The worker's own calls and frames are loaded ahead | +3% | no |
+| 16, 32 or 128 calls load together instead of 64 | +4%, +3.5%, +11% | no |
+| The JVM's default limits on inlining | -6%, and -8% on small tables | no: they slow a failover |
+| Inlining is forced for ten small classes and methods | -3% | no |
+| Compact object headers; no compressed pointers; no loop unrolling; AVX2 | +1%; +4%; +2%; +5% | no |
+
+So the guess above was wrong too: with loading ahead, cache misses are only a quarter of the path. The rest is instructions, in about a hundred methods of which three take over 2.5%.
+Rights, budgets, deadlines, outcome records and replies take 11% of a real node of one seat, and most of that is parsing and encoding that each call needs. So paying for them once for each batch was not built. What is left to try is code generated for each program,
+which a new lock manager would have to compile just when it is busiest. The variants that were not kept have no commit.
+
 ## Why calls do not run on every node
 
 Each node could run its own clients' calls, and send the lock manager only what they read and the finished rows. The lock manager would still have to check those reads and write the rows, and the writes hold most of the cache misses.
