@@ -52,6 +52,9 @@ Its `#` also matches topics that begin with `$`. `RoutingKeys` allows for both. 
 5,000 devices stayed on two Aedes brokers, while 200 more moved at random among those and an Artemis, 14,759 times. Meanwhile came a failover, a reset, a killed agent, one paused for 6 s,
 and a minute without the cluster during which an agent restarted. None of the 5,000 was dropped. At the end no ID was live twice, and no latest connection had been closed. That was one run.
 
+A later check had 6,000 devices stay on two Aedes brokers while 2,400 moved 53,700 times. It went through a failover, a reset, a killed agent, a stopped one, and a minute without the cluster.
+No connected device was dropped, no ID ended live twice, and the rows that were listed matched. That was one run before the changes for speed below, and one after.
+
 In 20 moves between Artemis and Aedes, the loser closed at most 10 ms after the winner's CONNACK, and usually 1 ms.
 
 ## Speed
@@ -78,5 +81,28 @@ Flooded in that time, it told up to 5% of the devices to try again, since their 
 c75b6e0d took out what a profile showed, in one step, so only the shares are known: the scheduler's heap and a timer for each login (6%), lists of connections that were copied at each takeover (9%),
 and a count of passwords that only Artemis needs (3%). It also cut the objects of a connection, which took 2.3 KB before.
 
-What is left is spread thinly. The collector takes about 40%, and much of the rest is cache misses in five maps on three threads. The next design would keep one record for each connection,
-on one thread, and check a cached hash within the admission's own transaction, which saves the separate read of the user.
+### Fewer objects for each connection
+
+**The roofline.** On the crowded machine, an admission's two digests and its ticket's HMAC take 0.8 µs, and parsing a line takes 1.0. One cache miss in a large heap takes 0.5 to 0.6 µs, with small pages in a virtual machine.
+So the arithmetic allows several hundred thousand a second, and memory sets the limit: 40 µs is about 70 misses. A connection kept 49 objects, which the collector visits twice or more. It took 41% of the time.
+
+| change | objects kept | µs for a new ID | µs for a takeover |
+| --- | --- | --- | --- |
+| af9a85a6: completed futures are shared, lists are intrusive, rights are computed on use, users share their roles, and their read is a prepared program | | 85 to 62 | 106 to 79 |
+| 597499df: a kick searches an array of hashes, so no map of client IDs is kept. Digests are reused | | 73 to 56 | 70 to 64; 81 to 54 |
+| Both | 49 to 26, and 2,140 bytes to 1,470 | | |
+
+Each pair of figures is from two agents that ran at the same moment, at a load of 70 to 85. The parts of one commit were not timed apart. A kick now reads 4 bytes for each of the broker's connections, and kicks that come together share a search.
+
+The collectors were then tried again after af9a85a6, side by side on a quiet machine, in one run. The last two had huge pages, and the limits on inlining that nodes have.
+
+| | new IDs, a second | takeovers, a second | p50 and p99 at 30,000 new IDs, ms |
+| --- | --- | --- | --- |
+| ZGC, before af9a85a6 | 44,600 | 33,900 | 9.8, 160 |
+| ZGC. It stays | 56,800 | 39,400 | 8.1, 140 |
+| Generational Shenandoah | 54,400 | 39,500, and 18,800 in an earlier step | 3.4, 292 |
+| G1, with a goal of 10 ms | 55,100 | 35,200 | 6.8, 280 |
+
+On the crowded machine, 32 reads of users in flight instead of 8, with a tenuring threshold of 0, showed no gain.
+
+Not built: one thread for everything, and checking a cached hash within the admission's own transaction, which would save the separate read of the user.

@@ -94,7 +94,32 @@ The collector's share comes from keeping each connection's arguments, without wh
 | An array of connections in place of a map (ab46a003), and decoding a change only for a watch that wants it (1baa297b) | The map was a sixth of the broker's CPU time. The share did not rise |
 | Waking the listeners' thread once for each batch of notices. Built in 4cf80389, and removed | None: 881, 887 and 857 against 1,364, 1,314 and 1,319 |
 
-Reaching 80% would take a takeover that writes no notice. A broker would watch the clients' table for rows that were its own, which needs a watch that filters on a column of the old row. That was not built.
+### A takeover with no notice
+
+From feature level 5, a broker watches the table of clients for writes that replace a row of its own (`ReplacedRows`). A trial of that watch with hand-written programs came first. The set-up is as above, on a quiet machine.
+
+| | thousand tx/s, three runs | share | lock manager, µs | brokers, µs |
+| --- | --- | --- | --- | --- |
+| By hand, telling nobody | 1,191, 1,194, 1,245 | | 5.6 to 5.7 | 3.4 to 3.9 |
+| By hand, with notices | 889, 900, 917 | 75% | 6.8 to 7.1 | 4.0 to 4.8 |
+| By hand, watching replaced rows | 1,013, 1,028, 1,034 | 85% | 5.8 to 5.9 | 4.0 to 5.1 |
+| The registry, with notices | 732, 772, 807 | 64% | 7.7 | 6.6 to 9.5 |
+
+A notice costs the lock manager about 5 µs, as much as a whole transaction. Our guess is that all workers write to the same small trees. With three nodes on eight crowded cores, the watch's gain was lost in the noise.
+Either kind of watch costs its follower about 0.3 µs for each transaction, since it reads every entry again.
+
+Registries of 0.5.0, and those opened below level 5, hear only notices. So the winner must know that the loser watches, and the loser that no notice will follow, since a notice may say that the clean-up was left out.
+
+| how each knows | verdict |
+| --- | --- |
+| An added column | A broker that may not change the table would wait for an operator |
+| The loser treats every replaced row as a hint, and reads | One more call for each takeover, which costs more than the notice |
+| **A mark on the connection's ID** | Both rows already have that column. Only an admission with the mark, over a row with the mark, leaves no notice |
+
+Notices therefore stay, for rows that are put back, for questions, for large clean-ups and for older registries. A registry resumes a marked connection only once it has the watch.
+
+The watch travels as a prefix that no key can have, so an older node refuses it and keeps the connection. With real processes, a broker of 0.5.0 and two new ones displaced each other 20 times in each of the nine pairings,
+on a cluster of 0.5.0 and on a new one. Every loser was told, and every winner stayed.
 
 ## Artemis
 
