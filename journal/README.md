@@ -14,6 +14,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [Two policies for a restarted disk](restarted-disks.md)
 - [Telling a bad block from a disk that is only away](bad-blocks.md)
 - [Checkpoints of the disk tables](checkpoints.md)
+- [One change log for watches and backups](change-log.md)
 - [The feature level](feature-level.md)
 - [Finding divergence](divergence.md)
 - [Disputes: what happens when no majority can be trusted](disputes.md)
