@@ -81,3 +81,6 @@ One seat of 0c743ac8 with the default memory, on eight cores of a machine with t
 | Dropping the tables during a `verify` | No space came back in 90 s, since a snapshot was held. After a restart, 7.6 GB came back in 40 s |
 
 The cold run showed [one bug](bugs/a-cold-read-is-refused-for-anothers-flood.md). A drop reads all that it frees. Deleting whole files would be quicker, but could take the file that holds the range's deletion.
+
+Five seats of da548257 on eight shared cores held 2.1 GB each, under a wave of 2,000 a second. A wiped seat was ready after 24 s, of which the copy took 16.
+Wiped again, with its source killed halfway, it went on from another node within a second, and was ready after 14 s. No call failed. At the 200 MiB a second that a copy is allowed, 40 GB would take over three minutes, as the table above shows.

@@ -407,6 +407,8 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [`import` hid repeated keys, and `backup --to -` made a file](import-and-backup-mislead.md) | Fixed |
 | [A table grew past its cap, and writes under the cap were refused](a-tables-cap-counts-other-tables.md) | Fixed |
 | [Transactions that had yet to commit passed a table's cap together](uncommitted-transactions-pass-a-cap.md) | Fixed |
+| [Writes to a slow disk were refused where they should have been held back](held-back-calls-slip-in.md) | Fixed |
+| [A client's few cold reads were refused for another's flood](a-cold-read-is-refused-for-anothers-flood.md) | Fixed |
 | [Calls that were sent again stalled under a cap on their rate](resent-calls-stall-under-a-rate.md) | Fixed |
 | [A crowd waited for an attach that the node had forgotten](a-crowd-waits-for-a-forgotten-attach.md) | Fixed |
 | [A keyed disk write that had committed ended as unknown](a-keyed-disk-write-ends-unknown.md) | Fixed |
