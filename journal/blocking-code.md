@@ -2,9 +2,26 @@
 
 This follows [checked reads](checked-reads.md). The load is the wave as `transact` from 40 brokers, with TLS, on nine nodes.
 
+**Result.** The light load costs 43% of what it did, and 90,000 a second holds. **All three aims are missed.** The runs are of 20 s on a quiet host, with two million devices and default settings.
+
+| | f52f015e | 1e3ba068 | aim |
+| --- | --- | --- | --- |
+| 7,500 a second, three cores a node, in turns: cores of all nine | 7.01, 6.91, 7.03 | 2.96, 3.00, 2.95 | 2.5 |
+| Its p99, ms | 10.2, 9.2, 8.8 | 9.9, 18.0, 9.1 | |
+| That of its disk commits | 11, 10, 10 | 26, 26, 26 | |
+| 90,000 a second on 32 cores, one run: p99 in each second, ms | | 8 to 11 | |
+| 120,000, one run | | 14 to 21 for six seconds, and then rising to 3,200 | 20 |
+| 60,000 from a cold start, two runs: p99 is within 50 ms after | | 14 s, 12 s | 10 s |
+
+No call failed and no answer was wrong in the first and last rows. The runs at 90,000 and 120,000 were cut short before the final audit.
+
+At 120,000 the median stays at 4 to 6 ms, but the hottest ID falls behind until its calls fill the driver's limit on open calls. With eight event threads in a trial build, p99 stayed at 11 to 14 ms for 16 s, and that ID still lost a tenth of a second in each.
+Its holders' users often change while they wait, so the next step would be to check their earlier reads at the grant *without* locking them. That needs a new kind of part in the protocol.
+After a cold start the median is back under 11 ms within 7 or 8 s. The rest of the time is probably that ID's backlog.
+
 ## The roofline
 
-**Processor time goes with messages.** At 7,500 a second each broker makes one call every 1.4 ms, so no write to a socket carries two. A node pays about 50 µs for a call that arrives alone, and runs it in 6 of those.
+**Processor time goes with messages.** At 7,500 a second each broker makes one call every 1.4 ms, so no write to a socket carries two. A node pays about 50 µs for a read that arrives alone, and runs it in 6 of those.
 A transaction made 3.8 trips. The log and the disks cost a follower about 0.15 of a core and the lock manager 0.4, whatever the calls are.
 That is 1.6 cores before the first call, and 0.4 more for each trip. A function cannot have fewer trips than it has reads with new keys, plus its commit. For the wave that is 2.7, so the floor is about 2.6 cores unless beats grow longer.
 
