@@ -9,7 +9,7 @@ This follows [checked reads](checked-reads.md). The load is the wave as `transac
 | 7,500 a second, three cores a node, in turns: cores of all nine | 7.01, 6.91, 7.03 | 2.96, 3.00, 2.95 | 2.5 |
 | Its p99, ms | 10.2, 9.2, 8.8 | 9.9, 18.0, 9.1 | |
 | That of its disk commits | 11, 10, 10 | 26, 26, 26 | |
-| 90,000 a second on 32 cores, one run: p99 in each second, ms | | 8 to 11 | |
+| 90,000 a second on 32 cores, one run: p99 in each second, ms | | 8 to 12 | |
 | 120,000, one run | | 14 to 21 for six seconds, and then rising to 3,200 | 20 |
 | 60,000 from a cold start, two runs: p99 is within 50 ms after | | 14 s, 12 s | 10 s |
 
