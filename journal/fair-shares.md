@@ -97,6 +97,9 @@ A session whose last call was bulk now gets one call in a turn. With it, the pea
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 0c743ac8, where the lead moved twice | 76 | 512 | 7,315 | 109 | 398 | 279 | 436 |
 | db722bc2 | 28 | 137 | 78 | 103 | 114 | 124 | 151 |
+| 01c04483 | 35 | 768 | 39 | 41 | 163 | 44 | 188 |
+
+The target of 50 ms is not shown. `BulkLimiter` does nothing against small calls, and that flood also comes first, while a follower warms up on both of its cores.
 
 ## What credit does not replace
 
