@@ -31,6 +31,24 @@ The sweep mattered more than its size, since it was over a third of the one thre
 
 **Not done.** Leaving out the trial login where no other module, plugin or router could object would save up to a tenth of the work. The plugin cannot see all that may object, such as a cached denial or a reloaded `login.config`, and a wrong guess lets a refused client displace a device.
 
+## Times
+
+Brokers, three nodes and the driver shared 23 cores of a 32-core AMD EPYC. There were three runs of each commit in turn. The table gives the plugin's time over that of stock Artemis in the same round.
+During the runs of 14bd3e67 another benchmark used the other nine cores, and the host kept the machine waiting for 313, 204 and 196 s, against 0, 86 and 37 s for 458f8f33.
+
+| 10,000 devices | first round | later rounds | CPU in the fourth round, s (stock 1.9 to 2.9) |
+| --- | --- | --- | --- |
+| No slow hash, 458f8f33 | 1.18, 1.78, 1.32 | 0.51 to 4.44, median 1.16 | 5.3, 5.6, 5.7 |
+| No slow hash, 14bd3e67 | 1.29, 1.53, 1.54 | 1.07 to 1.75, median 1.11 | 4.7, 3.9, 4.3 |
+| Artemis's default hash, 14bd3e67 | 1.24, 0.90, 1.03 | 0.97, 0.93, and one that failed | |
+
+So the changes save about a fifth of a warm broker's CPU, and no time that these runs can show. With the default hash the plugin gains by checking one of its four blocks.
+Most later rounds took about 1.25 s even on stock Artemis, and one took 0.3 s. They probably include a second in which TCP repeats a SYN that found the backlog full, which would flatter every ratio.
+
+**One device with the right password got CONNACK 5**, in the round that failed. The benchmark did not say whether the stock broker or the plugin's had answered, and reading both found no cause. It now prints the log of the brokers that fail.
+
+**50,000 devices and three brokers have no quiet figure**, since those runs were cut off after 45 s with none printed. On eight crowded cores, before the last change and with no slow hash, three rounds took 47, 27 and 17 s, against 22, 22 and 15 s for stock Artemis.
+
 ## The six private fields
 
 Each was looked for in the public hooks of Artemis 2.58's source. None has one that keeps the promises, so all stay.

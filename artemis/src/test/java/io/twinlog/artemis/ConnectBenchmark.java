@@ -106,8 +106,13 @@ final class ConnectBenchmark {
                     .replaceFleet(brokers.get(i).port, first + devices * i / count, first + devices * (i + 1) / count);
         }
         int refusals = 0;
-        for (ConnectDriver driver : drivers) {
-            refusals += driver.awaitFleet();
+        try {
+            for (ConnectDriver driver : drivers) {
+                refusals += driver.awaitFleet();
+            }
+        } catch (RuntimeException failure) {
+            brokers.forEach(broker -> System.err.println(broker.name + " has logged:\n" + broker.log()));
+            throw failure;
         }
         String figures = "%5d ms (%5d of CPU, %d retries)"
                 .formatted(
