@@ -59,7 +59,7 @@ In 20 moves between Artemis and Aedes, the loser closed at most 10 ms after the 
 
 ## Speed
 
-**The aim of 50,000 admissions a second on two cores is missed.** It allows 40 µs for each. `scripts/bench-agent` has 100,000 users with salted SHA-256. With one ID for each, nearly every admission also costs an event and a release.
+**The aim is 50,000 admissions a second on two cores, adding under 2 ms.** The rate is [just reached for new IDs](#fewer-objects-for-each-connection), and missed for takeovers. The latency is missed. The aim allows 40 µs for each. `scripts/bench-agent` has 100,000 users with salted SHA-256. With one ID for each, nearly every admission also costs an event and a release.
 
 No quiet machine was at hand. This one had a load of 30 to 55 on 32 cores, and the same build varied by a factor of two. So only the first two rows, which ran at the same moment beside one node, can be compared. No answer was wrong in any run.
 
@@ -104,5 +104,20 @@ The collectors were then tried again after af9a85a6, side by side on a quiet mac
 | G1, with a goal of 10 ms | 55,100 | 35,200 | 6.8, 280 |
 
 On the crowded machine, 32 reads of users in flight instead of 8, with a tenuring threshold of 0, showed no gain.
+
+Last, two agents with both commits and two with neither ran side by side on 32 cores, each with three nodes of its own. The host withheld 22 of 1,200 CPU seconds. Each step offered its rate for 5 s. No answer was wrong or unavailable.
+
+| offered, in order | neither, a second | both, a second | both: p50, ms | both: p99, ms |
+| --- | --- | --- | --- | --- |
+| 20,000 takeovers, cold | 9,100; 9,300 | 15,100; 14,700 | 2,220; 2,269 | 3,250; 3,476 |
+| The same again | 16,600; 16,300 | 17,300; 18,200 | 207; 250 | 1,124; 723 |
+| 30,000 takeovers | 29,900; 29,900 | 21,200; 21,800 | 1,993; 2,427 | 2,902; 3,461 |
+| 50,000 takeovers | 32,600; 32,900 | 42,800; 40,100 | 407; 905 | 1,015; 1,408 |
+| The same again | 34,400; 35,900 | 45,600; 42,300 | 213; 22 | 495; 1,156 |
+| 10,000 new IDs | 10,000; 10,000 | 10,000; 10,000 | 2.2; 2.2 | 40; 39 |
+| 50,000 new IDs | 32,200; 37,900 | 50,000; 46,100 | 6.9; 10.6 | 175; 609 |
+| 90,000 new IDs | 38,500; 38,300 | 52,400; 50,100 | | |
+
+The third step was worse on both new agents, and its cause was not found. A guess is that the heap grows just then.
 
 Not built: one thread for everything, and checking a cached hash within the admission's own transaction, which would save the separate read of the user.

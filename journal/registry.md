@@ -104,6 +104,9 @@ From feature level 5, a broker watches the table of clients for writes that repl
 | By hand, with notices | 889, 900, 917 | 75% | 6.8 to 7.1 | 4.0 to 4.8 |
 | By hand, watching replaced rows | 1,013, 1,028, 1,034 | 85% | 5.8 to 5.9 | 4.0 to 5.1 |
 | The registry, with notices | 732, 772, 807 | 64% | 7.7 | 6.6 to 9.5 |
+| The registry as it is now (52216ae9), in a later run beside 1,133, 1,193 and 1,212 by hand | 792, 861, 884 | 72% | 6.7 to 6.9 | 7.1 to 9.5 |
+
+**The aim of 85% is missed.** That is the share of the watch alone. The registry's brokers still take twice the CPU time of hand-written ones, and its wider rows may explain the lock manager's last microsecond.
 
 A notice costs the lock manager about 5 µs, as much as a whole transaction. Our guess is that all workers write to the same small trees. With three nodes on eight crowded cores, the watch's gain was lost in the noise.
 Either kind of watch costs its follower about 0.3 µs for each transaction, since it reads every entry again.
