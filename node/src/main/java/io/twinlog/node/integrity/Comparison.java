@@ -30,7 +30,8 @@ final class Comparison {
             String lockManager,
             Disputes standing,
             @Nullable String trusted,
-            boolean mayLoseOne) {}
+            boolean mayLoseOne,
+            List<String> diskVoters) {}
 
     private final Terms terms;
     private final List<String> seats;
@@ -166,7 +167,8 @@ final class Comparison {
         List<String> wrong = seats.stream().filter(outvoted::containsKey).toList();
         if (!undecided.isEmpty() || sound.isEmpty()) {
             return List.of();
-        } else if (sound.size() > seats.size() / 2) {
+        } else if (sound.stream().filter(terms.diskVoters()::contains).count() > seats.size() / 2) {
+            // A seat that has just been rebuilt is right before it votes again.
             return wrong;
         } else if (wrong.contains(terms.lockManager())) {
             return terms.mayLoseOne() || !hasWrongDisk(terms.lockManager()) ? List.of(terms.lockManager()) : List.of();

@@ -1,5 +1,6 @@
 package io.twinlog.node.integrity;
 
+import io.twinlog.cluster.ClusterStatus;
 import io.twinlog.cluster.Logs;
 import io.twinlog.cluster.Seat;
 import io.twinlog.ports.FeatureLevel;
@@ -169,12 +170,18 @@ final class Verification {
 
     private Comparison judge() {
         if (result == null) {
+            ClusterStatus status = logs.status();
             Comparison.Terms terms = new Comparison.Terms(
                     Seat.names(logs.seats()),
                     logs.name(),
                     marker.disputes(),
                     trusted,
-                    logs.status().mayLoseOne());
+                    status.mayLoseOne(),
+                    status.seats().stream()
+                            .filter(seat ->
+                                    seat.disk() == ClusterStatus.Role.VOTER || seat.disk() == ClusterStatus.Role.LEADER)
+                            .map(ClusterStatus.SeatStatus::name)
+                            .toList());
             result = new Comparison(terms, findings, names);
         }
         return result;
