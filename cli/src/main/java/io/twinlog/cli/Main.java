@@ -8,7 +8,6 @@ import io.twinlog.cli.operate.BackupCommand;
 import io.twinlog.cli.operate.CertsCommand;
 import io.twinlog.cli.operate.CredentialsCommand;
 import io.twinlog.cli.operate.RecoverCommand;
-import io.twinlog.cli.operate.RestoreCommand;
 import io.twinlog.launcher.ClusterCommand;
 import io.twinlog.launcher.command.ServerCommand;
 import java.io.PrintWriter;

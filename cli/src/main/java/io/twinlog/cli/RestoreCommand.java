@@ -1,6 +1,5 @@
-package io.twinlog.cli.operate;
+package io.twinlog.cli;
 
-import io.twinlog.cli.TableRestore;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.command.ClientOptions;
 import io.twinlog.launcher.command.EpochAboveOption;

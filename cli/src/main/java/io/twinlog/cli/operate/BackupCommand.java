@@ -189,7 +189,7 @@ public final class BackupCommand implements Callable<Integer> {
             problems.clear();
             for (String address : nodes) {
                 try {
-                    copy(db.onNode(address), address, index);
+                    copyOnceCaughtUp(db.onNode(address), address, index);
                     return address;
                 } catch (TwinlogException e) {
                     problems.add(address + ": " + e.detail());
@@ -198,6 +198,19 @@ public final class BackupCommand implements Callable<Integer> {
             Thread.sleep(BETWEEN_ROUNDS);
         }
         throw ErrorCode.UNAVAILABLE.failure("no node can serve a backup. " + String.join("; ", problems));
+    }
+
+    /** Under load a follower hears of a commit a moment after the lock manager. */
+    private void copyOnceCaughtUp(Twinlog node, String address, long index) throws IOException, InterruptedException {
+        try {
+            copy(node, address, index);
+        } catch (TwinlogException refusal) {
+            if (!refusal.detail().contains(BackupSource.BEHIND)) {
+                throw refusal;
+            }
+            Thread.sleep(BETWEEN_ROUNDS);
+            copy(node, address, index);
+        }
     }
 
     private void copy(Twinlog node, String address, long index) throws IOException {

@@ -8,6 +8,7 @@ import static io.twinlog.cli.operate.Fixtures.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.cli.RestoreCommand;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Steps;

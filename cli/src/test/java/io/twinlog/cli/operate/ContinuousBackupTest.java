@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.twinlog.cli.Main;
+import io.twinlog.cli.RestoreCommand;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;

@@ -8,6 +8,7 @@ import static io.twinlog.cli.operate.Fixtures.row;
 import static io.twinlog.cli.operate.Fixtures.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.cli.RestoreCommand;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Row;
 import io.twinlog.client.Scan;

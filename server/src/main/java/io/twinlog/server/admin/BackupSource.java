@@ -40,6 +40,8 @@ public final class BackupSource implements AdminHandler {
     /** A caller that waits asks for the position once a second. This many in a row outlast a failover. */
     static final int MOST_UNREADY_LOOKS = 10;
 
+    public static final String BEHIND = "has not caught up";
+
     private final RocksStore tables;
     private final Supplier<ClusterStatus> status;
     private final Supplier<String> doubt;
@@ -217,7 +219,7 @@ public final class BackupSource implements AdminHandler {
             inStore = begun;
             storeWork.run();
         } else {
-            end("has not caught up");
+            end(BEHIND);
         }
     }
 

@@ -149,7 +149,8 @@ paths:
       operationId: watch
       summary: A table's changes in commit order, one JSON object a line
       parameters:
-        - {name: table, in: query, required: true, schema: {type: string}}
+        - {name: table, in: query, schema: {type: string}}
+        - {name: tables, in: query, description: "Disk tables with commas between, in place of table", schema: {type: string}}
         - {name: after, in: query, description: "Default: now", schema: {$ref: "#/components/schemas/Version"}}
         - {name: prefix, in: query, description: Leading key columns as a JSON object, schema: {type: string}}
       responses:
