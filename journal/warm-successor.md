@@ -46,6 +46,7 @@ What is left is the wait for the compiler, so a node now has up to five optimisi
 ## Warming the cache
 
 The heir asks the lock manager for the keys in its cache, a page at a time, and reads the rows that it lacks from its own disk. After a round it rests four times as long as the round took.
+If under 1% of the rows were lacking, it rests 32 times as long, up to 30 s. Listing the keys was 7% of a lock manager's garbage with only 6,000 cached rows, and grows with their number. An heir may now see a change in the busy rows up to 30 s later.
 Once a row is cached, the heir keeps it current from the log, as the lock manager does.
 
 Forwarding each miss would be more prompt, but a new heir would still need the whole list, and that would be two mechanisms. Sending the rows would spare the heir's disk, but could put a gigabyte on the lock manager's link.

@@ -72,7 +72,7 @@ public final class RaftLog {
 
     /** The newest configuration, which is in force whether or not it is committed. */
     public Configuration configuration() {
-        return configurationAt(lastIndex);
+        return Objects.requireNonNull(configurations.get(configurations.lastKey()));
     }
 
     public Configuration configurationAt(long index) {

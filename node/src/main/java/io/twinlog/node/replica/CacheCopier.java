@@ -23,6 +23,11 @@ final class CacheCopier {
     /** After each round it rests this many times as long as the round took. */
     private static final int REST_FACTOR = 4;
 
+    // A round that finds all but one in so many rows cached already is followed by a longer rest.
+    private static final int KEYS_PER_LACKING_WHEN_WARM = 100;
+    private static final int WARM_REST_FACTOR = 32;
+    private static final long LONGEST_WARM_REST_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private final Logs logs;
     private final Clock clock;
     private final PeerCalls calls;
@@ -34,6 +39,8 @@ final class CacheCopier {
     private long roundBeganNanos;
     private long askAtNanos = Long.MIN_VALUE;
     private long questions;
+    private long keysInRound;
+    private long lackingInRound;
 
     CacheCopier(Logs logs, Clock clock, PeerCalls calls, DiskRows rows, Fetcher fetcher) {
         this.logs = logs;
@@ -67,6 +74,8 @@ final class CacheCopier {
 
     private void load(long question, CachedKeys page) {
         List<FetchRequest> lacking = rows.uncached(page);
+        keysInRound += page.keys().size();
+        lackingInRound += lacking.size();
         if (lacking.isEmpty()) {
             goOn(question, page);
         } else {
@@ -80,14 +89,21 @@ final class CacheCopier {
         }
         long now = clock.nowNanos();
         if (page.next() == null) {
-            restUntil(now + Math.max(LEAST_REST_NANOS, REST_FACTOR * (now - roundBeganNanos)));
+            restUntil(now + restAfter(now - roundBeganNanos));
         } else {
             cursor = page.next();
             askAtNanos = now + PAGE_PAUSE_NANOS;
         }
     }
 
+    private long restAfter(long roundNanos) {
+        boolean warm = lackingInRound * KEYS_PER_LACKING_WHEN_WARM < keysInRound;
+        long warmRest = warm ? Math.min(WARM_REST_FACTOR * roundNanos, LONGEST_WARM_REST_NANOS) : 0;
+        return Math.max(Math.max(LEAST_REST_NANOS, REST_FACTOR * roundNanos), warmRest);
+    }
+
     private void restUntil(long nanos) {
+        keysInRound = lackingInRound = 0;
         questions++;
         cursor = CachedKeys.Cursor.START;
         roundBeganNanos = askAtNanos = nanos;

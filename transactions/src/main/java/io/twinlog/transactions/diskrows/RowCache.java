@@ -135,8 +135,7 @@ final class RowCache {
     }
 
     boolean holds(int tableId, byte[] key) {
-        discarded.truncate(0);
-        return get(store.access(), tableId, new RowKey(key), discarded) != UNKNOWN;
+        return get(store.access(), tableId, new RowKey(key), null) != UNKNOWN;
     }
 
     boolean holdsAnyOf(int tableId) {

@@ -29,6 +29,7 @@ public final class Uplink {
     private final World world;
     private Condition condition = Condition.PERFECT;
     private long busyUntil;
+    private long carriedBytes;
     private boolean dropsFullPackets;
 
     Uplink(World world) {
@@ -49,9 +50,14 @@ public final class Uplink {
         return bytes < PACKET_BYTES || !dropsFullPackets;
     }
 
+    public long carriedBytes() {
+        return carriedBytes;
+    }
+
     /** Takes a message, and returns how much later it arrives than over a perfect link. All connections share one queue,
      * but a large transfer keeps most of itself in its own socket, so a single packet waits only so long. */
     long carry(long bytes) {
+        carriedBytes += bytes;
         busyUntil = Math.max(busyUntil, world.now()) + bytes * Time.SECOND / condition.bytesPerSecond();
         boolean lost = condition.loss() > 0 && world.dice().chance(condition.loss());
         long wait = busyUntil - world.now();

@@ -42,6 +42,21 @@ class HeirTest extends EngineScenario {
         assertThat(status(manager()).cacheMisses()).isZero();
     }
 
+    @Test
+    void anHeirWhoseCacheIsWarmSeldomAsksForTheKeys() {
+        load(10 * ROWS, (steps, number) -> steps.put(DISK, row(numbered(number), 1)));
+        cluster.runFor(2 * SECOND);
+        load(10 * ROWS, (steps, number) -> steps.get(DISK, id(numbered(number))));
+        cluster.runFor(5 * SECOND);
+
+        long before = manager().host().uplink().carriedBytes();
+        cluster.runFor(30 * SECOND);
+
+        long bytesOfAllKeys = 10L * ROWS * (numbered(ROWS).length() + 4);
+        long rounds = (manager().host().uplink().carriedBytes() - before) / bytesOfAllKeys;
+        assertThat(rounds).isBetween(1L, 18L);
+    }
+
     private void readAll(int count) {
         load(ROWS, (steps, number) -> {
             steps.get(DISK, id(numbered(number))).expect(with("count", count));
