@@ -28,7 +28,7 @@ public final class RecentSamples {
         timings.clear();
     }
 
-    public long count(long from) {
+    public int count(long from) {
         return timings.size() - firstFrom(from);
     }
 
