@@ -37,9 +37,8 @@ final class EntryWindow implements AutoCloseable {
         }
         if (goesBeside) {
             // Only a payload that has an array to itself stays as it is.
-            beside = payload.remaining() == payload.array().length
-                    ? payload.array()
-                    : new ByteSource(payload).readRaw(payload.remaining());
+            ByteSource bytes = new ByteSource(payload);
+            beside = bytes.remaining() == bytes.array().length ? bytes.array() : bytes.readRaw(bytes.remaining());
             besideIndex = index;
         } else {
             ring.append(index, List.of(new ByteSource(payload)));

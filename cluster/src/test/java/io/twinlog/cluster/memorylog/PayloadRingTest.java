@@ -12,7 +12,11 @@ import org.junit.jupiter.api.Test;
 class PayloadRingTest {
     private final PayloadRing ring = new PayloadRing(4096);
 
-    private record Kept(long index, ByteBuffer copy, byte[] original) {}
+    private record Kept(long index, ByteBuffer copy, ByteBuffer original) {}
+
+    private byte[] arrayFor(long index, int length) {
+        return new ByteSource(ring.copy(index, new ByteSource(new byte[length]))).array();
+    }
 
     @Test
     void aPayloadKeepsItsBytesUntilItIsReleased() {
@@ -23,25 +27,25 @@ class PayloadRingTest {
             random.nextBytes(payload);
             // Relayed entries come early, late and twice.
             long index = last + random.nextInt(-2, 3);
-            kept.add(new Kept(index, ring.copy(index, new ByteSource(payload)), payload));
+            kept.add(new Kept(index, ring.copy(index, new ByteSource(payload)), ByteBuffer.wrap(payload)));
             if (random.nextInt(8) == 0) {
                 long needed = last - random.nextInt(30);
                 ring.releaseBefore(needed);
                 kept.removeIf(each -> each.index < needed);
             }
-            assertThat(kept).allMatch(each -> each.copy.equals(ByteBuffer.wrap(each.original)));
+            assertThat(kept).allMatch(each -> each.copy.equals(each.original));
         }
     }
 
     @Test
     void aSteadyFlowStaysInOneArrayEvenAfterTheRingWasFull() {
-        byte[] array = ring.copy(0, new ByteSource(new byte[1024])).array();
+        byte[] array = arrayFor(0, 1024);
         for (long index = 1; index < 100; index++) {
             var _ = ring.copy(index, new ByteSource(new byte[300]));
         }
         for (long index = 100; index < 1_000; index++) {
             ring.releaseBefore(index - 8);
-            assertThat(ring.copy(index, new ByteSource(new byte[300])).array()).isSameAs(array);
+            assertThat(arrayFor(index, 300)).isSameAs(array);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.twinlog.transactions.state;
 
 import io.twinlog.ports.Clock;
 import io.twinlog.ports.Threads;
+import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Schema;
 import io.twinlog.transactions.commit.Safepoint;
 import java.nio.ByteBuffer;
@@ -87,7 +88,7 @@ public final class ApplyBacklog {
         if (record.position() != position) {
             throw new IllegalStateException("an entry follows position " + record.position() + ", not " + position);
         }
-        int source = round.addSource(entry.array(), entry.remaining());
+        int source = round.addSource(new ByteSource(entry).array(), entry.remaining());
         int firstImage = round.images.count();
         boolean changesSchema = read(record, round);
         position = record.position();
