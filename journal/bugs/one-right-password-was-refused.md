@@ -1,7 +1,8 @@
 # In a storm, Artemis refused one right password
 
-This is open, and may not be the plugin's fault. In one of twelve rounds of `ConnectBenchmark 10000 1 ROUNDS hashed`, a device got CONNACK 5. The benchmark stopped there, and did not say whether the stock broker or the one with the plugin had answered.
+This is open. A device with the right password got CONNACK 5 in one of twelve rounds of `ConnectBenchmark 10000 1 ROUNDS hashed`, and in the one run of `ConnectBenchmark 50000 3 1 hashed` on eight crowded cores.
 
-**What is known.** A hash that the plugin finds wrong gives 4, and a timeout gives 3. With the plugin, 5 would need Artemis's own login to fail after Twinlog had accepted the user. Stock Artemis gives 5 for any failed login. Reading both found no cause.
+**What is known.** The second time it was a broker with the plugin, which logged AMQ222216 once for that user. So Twinlog had accepted the user, and Artemis's login then failed.
+The login module's reason is logged only at the level DEBUG, by `ActiveMQJAASSecurityManager` or `SecurityStoreImpl`. Turning that on is the next step. It is not known which commit brought the fault.
 
-**Test.** There is none. The benchmark now prints the name and the log of a broker that fails it.
+**Test.** There is none. The benchmark prints the logs of the brokers that fail it.
