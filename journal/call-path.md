@@ -93,6 +93,9 @@ So the guess above was wrong too: with loading ahead, cache misses are only a qu
 Rights, budgets, deadlines, outcome records and replies take 11% of a real node of one seat, and most of that is parsing and encoding that each call needs. So paying for them once for each batch was not built. What is left to try is code generated for each program,
 which a new lock manager would have to compile just when it is busiest. The variants that were not kept have no commit.
 
+`bench shapes` then ran against 0.5.0 on one node, both builds at once on eight shared cores. Over five rounds the ratios of the medians were 1.20 for `plain` and 1.04 for seed 5517.
+**That seed still took 42% more CPU.** Over two rounds, where the worse run counts, they were 0.63 and 0.90, and 0.99 to 1.20 for `index`, `ordered` and `one-key`. A cold node's first round of `plain` gave 0.80.
+
 ## Why calls do not run on every node
 
 Each node could run its own clients' calls, and send the lock manager only what they read and the finished rows. The lock manager would still have to check those reads and write the rows, and the writes hold most of the cache misses.
