@@ -1,5 +1,7 @@
 package io.twinlog.node;
 
+import io.twinlog.cluster.ClusterStatus;
+import java.util.Objects;
 import io.twinlog.cluster.MemoryMachine;
 import io.twinlog.cluster.Succession;
 import io.twinlog.cluster.roles.Cluster;
@@ -37,6 +39,7 @@ public final class Node implements AutoCloseable {
     private final HolderRecord holderRecord;
     private final List<Worker> workers;
     private boolean heir;
+    private String lastManager = "";
     private long reviewHeirAtNanos = Long.MIN_VALUE;
 
     public Node(NodeSettings settings, Ports ports, Threads threads) {
@@ -110,9 +113,16 @@ public final class Node implements AutoCloseable {
         long now = clock.nowNanos();
         if (now >= reviewHeirAtNanos) {
             reviewHeirAtNanos = now + HEIR_REVIEW_NANOS;
-            heir = Succession.isHeir(cluster.status());
+            ClusterStatus status = cluster.status();
+            lastManager = Objects.requireNonNullElse(status.memory().leader(), lastManager);
+            heir = Succession.isHeir(status);
         }
         return heir;
+    }
+
+    /** Whether it is likely to be the lock manager once a lost majority is back. */
+    public boolean isFirstSurvivor() {
+        return Succession.isFirstSurvivor(cluster.status(), lastManager);
     }
 
     /** Ends a pass. Returns the nanoseconds until the next is due; zero means at once. */

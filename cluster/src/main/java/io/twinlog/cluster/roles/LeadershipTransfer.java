@@ -1,5 +1,6 @@
 package io.twinlog.cluster.roles;
 
+import java.util.Objects;
 import io.twinlog.cluster.Succession;
 import io.twinlog.cluster.disklog.DiskMember;
 import io.twinlog.cluster.health.SlowLeaderDetector;
@@ -42,13 +43,17 @@ final class LeadershipTransfer {
     private List<String> better = List.of();
 
     private long nextAttemptAt;
-    private long deferredAt = Long.MAX_VALUE;
+    private long deferredAt;
+    private long deferredInEpoch;
+    /** The last leader of the memory log that this process has known, or else its own seat. */
+    private String lastManager;
     private @Nullable String heir;
     private long heirUntil = Peer.NEVER;
 
     LeadershipTransfer(ClusterContext context, Peers peers, SlowLeaderDetector healthCheck) {
         this.context = context;
         this.peers = peers;
+        this.lastManager = context.name();
         this.healthCheck = healthCheck;
     }
 
@@ -73,6 +78,9 @@ final class LeadershipTransfer {
 
     void reviewDiskLeadership(DiskMember disk, @Nullable RaftGroup memory, NodeState own) {
         long now = context.now();
+        if (memory != null) {
+            lastManager = Objects.requireNonNullElse(memory.leaderSeat(), lastManager);
+        }
         boolean commitsInMemory = memory != null && memory.raft.isEstablishedLeader();
         // Across a partition, we may know of the memory log's leader only from those who hear us both.
         boolean ledElsewhere =
@@ -119,24 +127,29 @@ final class LeadershipTransfer {
     }
 
     /**
-     * For a disk leader that is about to reset the memory tables. If it has just started, it first tries for a moment to give
-     * the lead to a node that kept running, whose code is compiled. Returns whether it is still trying.
+     * For a disk leader that is about to reset the memory tables. It first tries for a moment to give the lead to the first
+     * in line of the nodes that kept running, which has warmed up meanwhile. Returns whether it is still trying.
      */
     boolean defersToSurvivor(DiskMember disk, NodeState own) {
-        List<Peer> survivors = peers.present().stream()
+        Comparator<String> order = Succession.orderFrom(lastManager);
+        Peer first = peers.present().stream()
                 .filter(peer -> peer.inOurEpoch()
                         && peer.standing().up()
                         && peer.standing().diskHealthy())
-                .toList();
-        if (own.up() || survivors.isEmpty()) {
+                .min(Comparator.comparing(peer -> peer.seat, order))
+                .orElse(null);
+        if (first == null || (own.up() && order.compare(context.name(), first.seat) < 0)) {
             return false;
         }
-        deferredAt = Math.min(deferredAt, context.now());
+        if (deferredInEpoch != context.config().epoch().number()) {
+            deferredInEpoch = context.config().epoch().number();
+            deferredAt = context.now();
+        }
         if (context.now() - deferredAt >= context.intervals.silence()) {
             return false;
         }
         if (!disk.group.raft.isHandingOver()) {
-            successor(disk, survivors::contains).ifPresent(successor -> {
+            successor(disk, first::equals).ifPresent(successor -> {
                 LOG.info("{} hands the lead to {}, which has kept running", context.name(), successor.seat);
                 begin(successor, disk.group, null);
             });
