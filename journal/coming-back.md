@@ -33,6 +33,23 @@ BoringSSL would make the handshakes cheaper, but it [refuses some nodes' keys](b
 A checkout makes the cache with each build. An installation needs `scripts/make-start-cache`, and the container image has none.
 Making it at a node's first start was not built: a container would then pay ten seconds at every start, or run a second JVM inside the node's memory limit.
 
+### The second attempt
+
+Profiles on a crowded machine gave these costs for each restarted node. They are processor time, which that machine inflates.
+
+| Change | What it gains by itself | How that was seen |
+| --- | --- | --- |
+| Peers speak TLS through BoringSSL | The two handshake threads used 0.41 and 0.45 s until ready, with four peers. Before, they used 0.71 to 0.90 s with only two peers, and 2.2 s with eight | Thread times. The earlier runs lasted longer, so they include later handshakes |
+| The clients' TLS context is given the cluster's authority | Netty read all of the JDK's authorities otherwise: 73 ms of a start | A profile; not timed alone |
+| The first survivor warms up while the majority is away, and gets the lead | SURVIVOR | |
+
+BoringSSL had been ruled out for peers, since it refuses Ed25519, Ed448 and P-521 keys. Now a caller says by ALPN that it uses BoringSSL, and only such a caller is answered with it.
+A caller cannot know the other end's key beforehand, so it turns to the JDK after a failed handshake, and back after one of the JDK's has failed. Staying with the JDK would have lost the gain just when it counts, because a dying process often accepts one last connection.
+We had guessed that a node's own key decides. But Netty's engine also refuses a chain that an Ed25519 authority has signed, which `KeyTypesTest` showed. Three real nodes with P-256, Ed25519 and P-521 keys formed a cluster, as did one new node beside two of 0.5.0.
+
+A power cut usually takes the heirs too, so the lock manager of the new epoch met the highest load with cold code, after seconds of doing nothing. Letting every survivor warm up would have needed no agreement on who leads.
+That was not built, because it would take the cores of the restarting nodes wherever they share a machine.
+
 ## The drill stays
 
 JDK 25 can also cache method profiles, which might have replaced the [drill](warm-successor.md). We tried the best case, a cache that was trained on the wave itself.
@@ -52,12 +69,31 @@ A profile of a copy of four million devices showed three kinds of waste, all bec
 | A run of hashes belongs to one applier. Each source scanned every row, and kept those of its stripe | From level 5 a copy takes a slice of each part in turn (`SlicedScan`), and a stripe is a set of parts | Not timed alone |
 
 With the first two, the copy took 10.1 s and not 16.7, in one run each on a crowded machine. The second run also met cheaper page faults.
-No copy of ten or fifty million devices has been timed since.
+
+Later profiles, of three million devices under TLS, found more.
+
+| Waste | Change | Evidence |
+| --- | --- | --- |
+| When a read ended inside a TLS record, Netty grew its buffer with new memory from the system, and soon gave that back | Reads are joined in the node's kept buffers. BoringSSL needs no joining | It was 2.6 of the joiner's loop's 11.5 s, and is gone from its profile |
+| The source's scan loaded only a bucket's first line ahead, and not its overflow lines or small leaves | It follows both, in windows of up to 128 rows | Three tables took 146 to 280 ns a row, and not 211 to 358. Three passes each, together with the next row |
+| A table that outgrew the stock of huge pages got small pages, for good | It gets a huge page, and takes the fault itself | 95% of the process lay in huge pages, and not 73% |
+| The source sent one part in each pass, so a busy loop gave the copy a quarter of its time | Up to four parts in a pass | Not timed alone |
+| A part was copied once more on each side than it need be | The joiner reads into one array, and the source makes one copy less | Not timed alone |
+
+### Fifty million devices
+
+Three seats with `--memory 16g` held them in 13.7 GiB of tables, against a limit of 14.2. The largest process reached 15,411 MiB. A follower was killed under 20,000 transactions a second.
+It was ready 217 s after its start, where the aim is 40. No call failed, and `verify` found the nodes the same. That is one run, with a profiler attached, on eight crowded cores.
+
+Most of that time was the machine's. It gives free memory back to its host, and a plain program touched new huge pages there at 190 MB a second. The joiner's faults seem to have run one at a time, since mapping a chunk waits for them.
+The copy's own work was 41 s on the source's loop, 52 s on the joiner's two appliers together, and about 25 s on its loop. So with three seats **the source's one thread is the next limit**, and 38% of its time goes to loading rows ahead.
+Scanning on the source's idle helpers is the next step, and is not built. Copying the tables' memory as it lies would need a record of every store to it, and would copy damage along.
 
 ## Losing a zone
 
 `bench measure zone-loss` ran once, with three nodes and three million indexed connections at 30,000 a second, on eight crowded cores. The devices were back after 16.1 s and seen after 17.5 s, with no gap and no wrong answer.
-That says little about ten million on a quiet machine, which is still to be run.
+With ten million at 20,000 a second, on such cores again, they were back after 70.6 s and seen after 71.7 s, with no gap and no wrong answer. The aim is 25 s.
 
 We had expected the sweep of the dead brokers' leases to be the limit, but it was under 2% of the lock manager's profile, since a device that returns replaces its own rows.
 The index was the largest part. Its entries share a long prefix, so a search of an inner node compares whole separators, each a cache miss of its own (`TreeNode.settleChild`, 8%).
+Loading the tied separators of a whole batch together (e2b7c954) was tried, and taken out. An insert into such a tree took 1.19 to 1.72 µs with it, and 1.07 to 1.70 without, in three alternating runs of six million.

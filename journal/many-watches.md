@@ -65,6 +65,20 @@ The watchers' process took 3.2 of the cores. Each of its watches wakes a thread 
 A profile of that process later put 57% of its time in waking threads, and 22% in making rows. A node now holds full batches until the gathering ends, so that several share one wake-up. The watches of one client share their rows (`Decoding`).
 Together these took the process from 4.1 cores to 2.25, in one run each. The machine was too crowded to judge the wave's p99.
 
+## What idle watches cost their process
+
+`watch-cost` had shown half of the highest rate lost, and a lag p99 of 302 ms. We guessed that the nodes' loops were the cause. They were not: in a profile of 13 s, a follower with 5,000 watches spent 0.5 s on them in its loop.
+The watchers share the driver's process and its event threads, and that process spent most of its time on waking one listener thread for each event.
+
+| Change | Before, s | After, s | What was counted |
+| --- | --- | --- | --- |
+| A listener thread goes on to the next event, while one more is woken in case it blocks (`ListenerThreads`) | 0.81 | 0.36 | Handing changes to listeners, on the event threads |
+| Progress is told to 128 listeners in a turn and not eight, as rarely as before for each. Between turns the client ticks as an idle one | 3.1 | 0.62 | The watches' part of the ticks. The row above helps here too |
+| Both | 4.6 | 1.4 | The listener threads |
+| Both | 24.8 | 17.3 | The whole process, with the wave's driver |
+
+Each figure is of one run, on eight crowded cores.
+
 ## What failed, and what was not built
 
 - **A scan that started again within its pass.** The scan that begins at the newest place served watches one by one until its budget was spent. A pass now ends when its scan reaches the end of the log.
