@@ -1,7 +1,6 @@
 package io.twinlog.node;
 
 import io.twinlog.cluster.ClusterStatus;
-import java.util.Objects;
 import io.twinlog.cluster.MemoryMachine;
 import io.twinlog.cluster.Succession;
 import io.twinlog.cluster.roles.Cluster;
@@ -18,6 +17,7 @@ import io.twinlog.protocol.HistoryId;
 import io.twinlog.transactions.state.DiskState;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;

@@ -1,6 +1,5 @@
 package io.twinlog.cluster.roles;
 
-import java.util.Objects;
 import io.twinlog.cluster.Succession;
 import io.twinlog.cluster.disklog.DiskMember;
 import io.twinlog.cluster.health.SlowLeaderDetector;
@@ -17,6 +16,7 @@ import io.twinlog.raft.Progress;
 import io.twinlog.raft.Raft;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +47,7 @@ final class LeadershipTransfer {
     private long deferredInEpoch;
     /** The last leader of the memory log that this process has known, or else its own seat. */
     private String lastManager;
+
     private @Nullable String heir;
     private long heirUntil = Peer.NEVER;
 

@@ -68,7 +68,8 @@ public final class SuccessorWarmup implements AutoCloseable {
         looksAsSurvivor = node.isFirstSurvivor() ? looksAsSurvivor + 1 : 0;
         boolean idle = looksAsSurvivor >= LOOKS_WITHOUT_LEADER;
         // On a small machine the warm-up slows this node, and with it every commit that needs its vote.
-        boolean spare = looksAsHeir >= LOOKS_BEFORE_DRILL && node.cluster().status().mayLoseOne();
+        boolean spare =
+                looksAsHeir >= LOOKS_BEFORE_DRILL && node.cluster().status().mayLoseOne();
         if ((idle || spare) && isInEarnestUse(node.engine().status()) && !DRILLED.getAndSet(true)) {
             brokenOff = false;
             threads.execute(() -> drill(idle));

@@ -1,6 +1,5 @@
 package io.twinlog.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
 import static io.twinlog.simulation.Scripts.increment;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The lock manager and a bare majority die together, just after a disk commit that only they may have. */
 class PowerCutTest {
@@ -34,7 +34,9 @@ class PowerCutTest {
     }
 
     private static List<SimulatedNode> firstSurvivors(SimulatedCluster cluster, List<SimulatedNode> dead) {
-        return cluster.nodesExcept(dead).stream().filter(node -> node.node().isFirstSurvivor()).toList();
+        return cluster.nodesExcept(dead).stream()
+                .filter(node -> node.node().isFirstSurvivor())
+                .toList();
     }
 
     @ParameterizedTest
