@@ -41,7 +41,7 @@ Profiles on a crowded machine gave these costs for each restarted node. They are
 | --- | --- | --- |
 | Peers speak TLS through BoringSSL | The two handshake threads used 0.41 and 0.45 s until ready, with four peers. Before, they used 0.71 to 0.90 s with only two peers, and 2.2 s with eight | Thread times. The earlier runs lasted longer, so they include later handshakes |
 | The clients' TLS context is given the cluster's authority | Netty read all of the JDK's authorities otherwise: 73 ms of a start | A profile; not timed alone |
-| The first survivor warms up while the majority is away, and gets the lead | Not timed alone | `PowerCutTest`; on three real nodes it made 126,000 calls before it took over |
+| The first survivor warms up while the majority is away, and gets the lead (1806036f). **Taken out again**, since it changes hand-overs and has had too little testing | Not timed alone | `PowerCutTest`; on three real nodes it made 126,000 calls before it took over |
 
 BoringSSL had been ruled out for peers, since it refuses Ed25519, Ed448 and P-521 keys. Now a caller says by ALPN that it uses BoringSSL, and only such a caller is answered with it.
 A caller cannot know the other end's key beforehand, so it turns to the JDK after a failed handshake, and back after one of the JDK's has failed. Staying with the JDK would have lost the gain just when it counts, because a dying process often accepts one last connection.

@@ -22,23 +22,6 @@ public final class Succession {
                 .thenComparing(Comparator.naturalOrder());
     }
 
-    /** The order among the nodes that outlast the loss of a majority. The last lock manager may be one of them. */
-    public static Comparator<String> orderFrom(String lastManager) {
-        return Comparator.comparing((String seat) -> !seat.equals(lastManager)).thenComparing(orderAfter(lastManager));
-    }
-
-    /** Whether there is no leader, and this node is the first in line of those that have kept running. */
-    public static boolean isFirstSurvivor(ClusterStatus status, String lastManager) {
-        return status.disk().leader() == null
-                && status.memory().leader() == null
-                && status.seats().stream()
-                        .filter(seat -> seat.contact() == Contact.HEARD && seat.memory() == Role.VOTER)
-                        .map(SeatStatus::name)
-                        .min(orderFrom(lastManager))
-                        .filter(status.node()::equals)
-                        .isPresent();
-    }
-
     /** Whether this node is an <i>heir</i>: among the first in line, or the first that would outlive the leader's rack. */
     public static boolean isHeir(ClusterStatus status) {
         String leader = status.disk().leader();

@@ -1,6 +1,5 @@
 package io.twinlog.node;
 
-import io.twinlog.cluster.ClusterStatus;
 import io.twinlog.cluster.MemoryMachine;
 import io.twinlog.cluster.Succession;
 import io.twinlog.cluster.roles.Cluster;
@@ -17,7 +16,6 @@ import io.twinlog.protocol.HistoryId;
 import io.twinlog.transactions.state.DiskState;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -39,7 +37,6 @@ public final class Node implements AutoCloseable {
     private final HolderRecord holderRecord;
     private final List<Worker> workers;
     private boolean heir;
-    private String lastManager = "";
     private long reviewHeirAtNanos = Long.MIN_VALUE;
 
     public Node(NodeSettings settings, Ports ports, Threads threads) {
@@ -113,16 +110,9 @@ public final class Node implements AutoCloseable {
         long now = clock.nowNanos();
         if (now >= reviewHeirAtNanos) {
             reviewHeirAtNanos = now + HEIR_REVIEW_NANOS;
-            ClusterStatus status = cluster.status();
-            lastManager = Objects.requireNonNullElse(status.memory().leader(), lastManager);
-            heir = Succession.isHeir(status);
+            heir = Succession.isHeir(cluster.status());
         }
         return heir;
-    }
-
-    /** Whether it is likely to be the lock manager once a lost majority is back. */
-    public boolean isFirstSurvivor() {
-        return Succession.isFirstSurvivor(cluster.status(), lastManager);
     }
 
     /** Ends a pass. Returns the nanoseconds until the next is due; zero means at once. */

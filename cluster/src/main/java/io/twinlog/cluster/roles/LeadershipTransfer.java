@@ -16,7 +16,6 @@ import io.twinlog.raft.Progress;
 import io.twinlog.raft.Raft;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -43,18 +42,13 @@ final class LeadershipTransfer {
     private List<String> better = List.of();
 
     private long nextAttemptAt;
-    private long deferredAt;
-    private long deferredInEpoch;
-    /** The last leader of the memory log that this process has known, or else its own seat. */
-    private String lastManager;
-
+    private long deferredAt = Long.MAX_VALUE;
     private @Nullable String heir;
     private long heirUntil = Peer.NEVER;
 
     LeadershipTransfer(ClusterContext context, Peers peers, SlowLeaderDetector healthCheck) {
         this.context = context;
         this.peers = peers;
-        this.lastManager = context.name();
         this.healthCheck = healthCheck;
     }
 
@@ -79,9 +73,6 @@ final class LeadershipTransfer {
 
     void reviewDiskLeadership(DiskMember disk, @Nullable RaftGroup memory, NodeState own) {
         long now = context.now();
-        if (memory != null) {
-            lastManager = Objects.requireNonNullElse(memory.leaderSeat(), lastManager);
-        }
         boolean commitsInMemory = memory != null && memory.raft.isEstablishedLeader();
         // Across a partition, we may know of the memory log's leader only from those who hear us both.
         boolean ledElsewhere =
@@ -128,29 +119,24 @@ final class LeadershipTransfer {
     }
 
     /**
-     * For a disk leader that is about to reset the memory tables. It first tries for a moment to give the lead to the first
-     * in line of the nodes that kept running, which has warmed up meanwhile. Returns whether it is still trying.
+     * For a disk leader that is about to reset the memory tables. If it has just started, it first tries for a moment to give
+     * the lead to a node that kept running, whose code is compiled. Returns whether it is still trying.
      */
     boolean defersToSurvivor(DiskMember disk, NodeState own) {
-        Comparator<String> order = Succession.orderFrom(lastManager);
-        Peer first = peers.present().stream()
+        List<Peer> survivors = peers.present().stream()
                 .filter(peer -> peer.inOurEpoch()
                         && peer.standing().up()
                         && peer.standing().diskHealthy())
-                .min(Comparator.comparing(peer -> peer.seat, order))
-                .orElse(null);
-        if (first == null || (own.up() && order.compare(context.name(), first.seat) < 0)) {
+                .toList();
+        if (own.up() || survivors.isEmpty()) {
             return false;
         }
-        if (deferredInEpoch != context.config().epoch().number()) {
-            deferredInEpoch = context.config().epoch().number();
-            deferredAt = context.now();
-        }
+        deferredAt = Math.min(deferredAt, context.now());
         if (context.now() - deferredAt >= context.intervals.silence()) {
             return false;
         }
         if (!disk.group.raft.isHandingOver()) {
-            successor(disk, first::equals).ifPresent(successor -> {
+            successor(disk, survivors::contains).ifPresent(successor -> {
                 LOG.info("{} hands the lead to {}, which has kept running", context.name(), successor.seat);
                 begin(successor, disk.group, null);
             });

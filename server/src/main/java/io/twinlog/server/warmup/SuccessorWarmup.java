@@ -30,9 +30,6 @@ public final class SuccessorWarmup implements AutoCloseable {
     /** A node becomes an heir in a failover, which needs the processors more. */
     private static final int LOOKS_BEFORE_DRILL = 8;
 
-    /** An election is over by then. Without one the node has nothing else to do, and the load after a reset is the highest. */
-    private static final int LOOKS_WITHOUT_LEADER = 2;
-
     // A warm-up costs some seconds of two or three cores, which a cluster with less than either of these would not
     // miss.
     private static final long EARNEST_TABLE_BYTES = 32 << 20;
@@ -48,8 +45,7 @@ public final class SuccessorWarmup implements AutoCloseable {
             2, Thread.ofPlatform().name("understudy").daemon().factory());
 
     private int looksAsHeir;
-    private int looksAsSurvivor;
-    private volatile boolean brokenOff;
+    private volatile boolean leads;
 
     public SuccessorWarmup(Node node, Executor loop, Supplier<Clock> clocks) {
         this.node = node;
@@ -62,24 +58,18 @@ public final class SuccessorWarmup implements AutoCloseable {
     /** Call this on the node's loop. */
     private void look() {
         looksAsHeir = node.isHeir() ? looksAsHeir + 1 : 0;
-        if (DRILLED.get()) {
-            return;
-        }
-        looksAsSurvivor = node.isFirstSurvivor() ? looksAsSurvivor + 1 : 0;
-        boolean idle = looksAsSurvivor >= LOOKS_WITHOUT_LEADER;
-        // On a small machine the warm-up slows this node, and with it every commit that needs its vote.
-        boolean spare =
-                looksAsHeir >= LOOKS_BEFORE_DRILL && node.cluster().status().mayLoseOne();
-        if ((idle || spare) && isInEarnestUse(node.engine().status()) && !DRILLED.getAndSet(true)) {
-            brokenOff = false;
-            threads.execute(() -> drill(idle));
+        if (looksAsHeir >= LOOKS_BEFORE_DRILL
+                && !DRILLED.get()
+                // On a small machine the warm-up slows this node, and with it every commit that needs its vote.
+                && node.cluster().status().mayLoseOne()
+                && isInEarnestUse(node.engine().status())
+                && !DRILLED.getAndSet(true)) {
+            threads.execute(this::drill);
         }
     }
 
-    private void reviewDrill(boolean idle) {
-        if (idle ? !node.isFirstSurvivor() : node.cluster().leadership() != 0) {
-            brokenOff = true;
-        }
+    private void noteLead() {
+        leads = node.cluster().leadership() != 0;
     }
 
     private static boolean isInEarnestUse(EngineStatus status) {
@@ -88,18 +78,18 @@ public final class SuccessorWarmup implements AutoCloseable {
     }
 
     /** Nothing depends on it but speed, so a failure is only logged. A node that takes over warms up on real calls. */
-    private void drill(boolean idle) {
+    private void drill() {
         LOG.info("This node is next in line to be the lock manager, so it warms up for a few seconds");
         var watching = threads.scheduleWithFixedDelay(
-                () -> loop.execute(() -> reviewDrill(idle)), 0, LEAD_LOOK_MILLIS, TimeUnit.MILLISECONDS);
+                () -> loop.execute(this::noteLead), 0, LEAD_LOOK_MILLIS, TimeUnit.MILLISECONDS);
         try {
             int made = NodeLog.muted(() -> {
-                try (WarmupLoad drill = new WarmupLoad(clocks, () -> !brokenOff && !threads.isShutdown())) {
+                try (WarmupLoad drill = new WarmupLoad(clocks, () -> !leads && !threads.isShutdown())) {
                     return drill.run(CALLS);
                 }
             });
             // Its garbage would otherwise bring on a full collection just after this node has taken over.
-            if (!brokenOff && Runtime.getRuntime().maxMemory() <= QUICKLY_COLLECTED_BYTES) {
+            if (!leads && Runtime.getRuntime().maxMemory() <= QUICKLY_COLLECTED_BYTES) {
                 System.gc();
             }
             LOG.info("The warm-up has ended, after {} calls to a toy cluster", made);
@@ -107,7 +97,6 @@ public final class SuccessorWarmup implements AutoCloseable {
             LOG.warn("The warm-up failed, so a failover to this node may be slower", failure);
         } finally {
             watching.cancel(false);
-            DRILLED.set(!(idle && brokenOff));
         }
     }
 

@@ -11,34 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The lock manager and a bare majority die together, just after a disk commit that only they may have. */
 class PowerCutTest {
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-    void whicheverMajorityDiesTheSurvivorThatWarmsUpTakesTheLead(long seed) {
-        try (SimulatedCluster cluster = SimulatedCluster.start(seed, 9)) {
-            for (int cut = 0; cut < 2; cut++) {
-                cluster.runFor(2 * SECOND);
-                List<SimulatedNode> dying = cluster.world().dice().some(cluster.nodes(), 5);
-                dying.forEach(SimulatedNode::kill);
-                cluster.runFor(2 * SECOND);
-                List<SimulatedNode> warming = firstSurvivors(cluster, dying);
-                dying.forEach(SimulatedNode::start);
-                cluster.awaitReady(cluster.nodes());
-
-                assertThat(warming).containsExactly(cluster.awaitLeader());
-            }
-        }
-    }
-
-    private static List<SimulatedNode> firstSurvivors(SimulatedCluster cluster, List<SimulatedNode> dead) {
-        return cluster.nodesExcept(dead).stream()
-                .filter(node -> node.node().isFirstSurvivor())
-                .toList();
-    }
-
     @ParameterizedTest
     @CsvSource({"1, 3", "2, 3", "3, 5", "4, 5", "5, 9", "6, 9"})
     void aNodeThatKeptRunningLeadsTheNewEpoch(long seed, int seats) {
@@ -52,13 +27,11 @@ class PowerCutTest {
             cluster.heal();
             cluster.runFor(2 * SECOND);
 
-            List<SimulatedNode> warming = firstSurvivors(cluster, dying);
             long restarted = cluster.world().now();
             dying.forEach(SimulatedNode::start);
             cluster.await(increment(db, "row", MEMORY));
             assertThat(cluster.world().now() - restarted).isLessThan(SECOND);
             assertThat(cluster.awaitLeader()).isNotIn(dying);
-            assertThat(warming).containsExactly(cluster.awaitLeader());
         }
     }
 }
