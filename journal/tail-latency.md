@@ -3,6 +3,23 @@
 This follows [a thread for each core](thread-per-core.md), which did not find the cause. Nine nodes have three cores each, with TLS, and run the wave on two million devices.
 They ran at about 400,000 a second flat out, but three searches for the highest rate with p99 within 10 ms ended at 238,000, 148,000 and 128,000.
 
+## Result
+
+**The aim of 400,000 is missed, and 300,000 for five minutes was not run.** The searches below took turns on a slow and busy host, where 0.5.0 made at most 141,000 flat out, against its usual 200,000. They show no gain over the three above, which had another host.
+No answer was wrong in those that ended.
+
+| three searches each, in thousands a second | f52f015e | 87d0e959 |
+| --- | --- | --- |
+| The highest rate within 10 ms | Under 1 when cut off, 63, 86 | 113, 174, 140 |
+| Flat out, just after loading | 84, 137, 141 | 233, 275, 289 |
+| Seconds that the cores waited for the host | 606, 84, 10 | 145, 50, 23 |
+
+On quiet hosts, single searches on trial builds ended at 263,000 before the pinning and 340,000 with it. The second had two collector threads and one batch to a pass, neither of which was kept.
+Warm clusters there carried 400,000 a second with a p99 of 8 to 13 ms once pinned, and ran at 520,000 to 700,000 flat out. All of these include other work on the cost of a call, and the driver's second lane.
+
+**What caps the search now is the start.** In all four searches with pinning, every rate that failed did so within about 25 s of loading, and every later one held.
+The compilers of the nodes and the driver, the successor's warm-up and the first touch of new memory all fall in that time. Their shares were not measured.
+
 ## How it was measured
 
 A trial build (the patch in 28312430) stamped one call in 64 at twelve points, in the driver, the lock manager and the relay. Those stamps were lined up with each JVM's safepoints and deoptimizations, and with the kernel's context switches.
