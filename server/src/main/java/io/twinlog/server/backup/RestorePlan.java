@@ -55,13 +55,23 @@ public final class RestorePlan implements RestoreSource {
             throw new IOException(folder + " is not a whole continuous backup: it has no "
                     + (files.isEmpty() ? "file of changes" : "full backup"));
         }
-        List<Full> oldestFirst =
-                fulls.stream().sorted(Comparator.comparing(Full::version)).toList();
-        for (Full full : oldestFirst.reversed()) {
+        History history = History.at(point, files);
+        List<Full> oldestFirst = new ArrayList<>();
+        for (Full full : fulls) {
             if (full.position.clusterId() != files.getLast().clusterId()) {
                 throw new IOException(full.path + " and " + files.getLast().path() + " are of different clusters");
-            } else if (point.includes(full.position.settled())) {
-                RestorePlan plan = new RestorePlan(full, files, point);
+            } else if (history.files().equals(files) || history.contains(full.position.settled())) {
+                oldestFirst.add(full);
+            }
+        }
+        if (oldestFirst.isEmpty()) {
+            throw new IOException(
+                    "there is no full backup for " + history.files().getFirst().path());
+        }
+        oldestFirst.sort(Comparator.comparing(Full::version));
+        for (Full full : oldestFirst.reversed()) {
+            if (point.includes(full.position.settled())) {
+                RestorePlan plan = new RestorePlan(full, history.files(), point);
                 plan.forEachCommit(_ -> {});
                 if (plan.commits >= full.position.unsettledCommits() || point.equals(RestorePoint.LATEST)) {
                     return plan;
@@ -73,7 +83,7 @@ public final class RestorePlan implements RestoreSource {
                 + describe(oldest.version(), oldest.timeMillis()));
     }
 
-    private static String describe(Version version, long millis) {
+    static String describe(Version version, long millis) {
         return "version " + version + " (" + Instant.ofEpochMilli(millis) + ")";
     }
 
@@ -98,6 +108,9 @@ public final class RestorePlan implements RestoreSource {
         ChangeFile file = files.get(next);
         boolean isNewest = next == files.size() - 1 && !file.isContinued() && point.equals(RestorePoint.LATEST);
         if (file.end().version().compareTo(full.version()) < 0 && isNewest) {
+            if (file.through().compareTo(full.version()) >= 0 || file.end().timeMillis() > reached.timeMillis()) {
+                throw ofAnotherHistory(file);
+            }
             return;
         } else if (file.end().version().compareTo(full.version()) < 0
                 || file.start().version().compareTo(full.version()) > 0) {
@@ -112,13 +125,17 @@ public final class RestorePlan implements RestoreSource {
         }
     }
 
+    private IOException ofAnotherHistory(ChangeFile file) {
+        return new IOException(full.path + " and " + file.path() + " are of different histories");
+    }
+
     /** Returns false if the point lies in this file. */
     private boolean readsPastEndOf(ChangeFile file, Visitor visitor) throws IOException {
         try (ChangeFile.Reader reader = new ChangeFile.Reader(file)) {
             for (ChangePosition at = file.start(); !at.equals(reached); ) {
                 RedoRecord earlier = reader.next();
                 if (earlier == null) {
-                    throw new IOException(full.path + " and " + file.path() + " are of different histories");
+                    throw ofAnotherHistory(file);
                 }
                 at = earlier.commit().position();
             }

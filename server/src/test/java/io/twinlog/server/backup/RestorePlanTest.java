@@ -39,6 +39,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,7 @@ class RestorePlanTest {
     private final List<ChangePosition> positions = new ArrayList<>();
 
     private Random random = new Random(0);
+    private long startMillis;
 
     private List<byte[]> apply(DiskCommand command) {
         WriteBatch effects = new WriteBatch();
@@ -92,7 +94,7 @@ class RestorePlanTest {
             Writes.append(writes, table, someBytes(), random.nextBoolean() ? someBytes() : null, someBytes());
         }
         SchemaChange change = random.nextInt(4) == 0 ? newTable() : null;
-        apply(new DiskCommand.Commit(1, new CallId(0, 0), new byte[0], change, writes.toByteArray(), number * 1000L));
+        apply(new DiskCommand.Commit(1, new CallId(0, 0), new byte[0], change, writes.toByteArray(), startMillis + number * 1000L));
         long position = number == COMMITS ? Version.END_OF_EPOCH + 1 : 10L * number;
         List<byte[]> stored = apply(new DiskCommand.Settle(1, List.of(position), List.of(), List.of()));
         records.add(new RedoRecord(
@@ -104,12 +106,19 @@ class RestorePlanTest {
         positions.add(disk.changeLog().head());
     }
 
-    private void backUp(long seed) throws IOException {
+    private void begin(long seed) {
         random = new Random(seed);
+        records.clear();
+        positions.clear();
+        disk.unload();
         disk.reset(1, 1, new WriteBatch());
         apply(new DiskCommand.Register(1));
         apply(new DiskCommand.TendChangeLog(1, 500, new Version(1, 0), false, 0, BackupProgress.NONE));
         positions.add(disk.changeLog().head());
+    }
+
+    private void backUp(long seed) throws IOException {
+        begin(seed);
         for (int number = 1; number <= COMMITS; number++) {
             commit(number);
             try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER, FILE_BYTES)) {
@@ -259,6 +268,46 @@ class RestorePlanTest {
         RedoPage next = new RedoPage(false, positions.get(6).version(), positions.getLast(), records.subList(5, 6));
         RedoPage idle = new RedoPage(false, new Version(9, 0), own, List.of());
         assertThat(List.of(next, idle)).allMatch(page -> page.continues(own) && !page.continues(forked));
+    }
+
+    @Test
+    void historiesWhoseVersionsOverlapAreKeptApart() throws IOException {
+        backUp(1);
+        RestorePlan.Full[] fulls = {fullAfter(0, 0), fullAfter(20, 0), fullAfter(5, 0)};
+        List<String> givenUp = commits(0, 12);
+
+        // The disks go back to the fifth commit, and the cluster does not know it.
+        begin(1);
+        for (int number = 1; number <= 5; number++) {
+            commit(number);
+            var _ = someBytes();
+        }
+        assertThat(fullAfter(5, 0)).isEqualTo(fulls[2]);
+        startMillis = 100_000;
+        IntStream.rangeClosed(6, 8).forEach(this::commit);
+        try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) {
+            writer.restartAt(positions.get(5));
+            ChangePosition head = positions.getLast();
+            writer.append(new RedoPage(false, head.version(), head, records.subList(5, 8)), head.timeMillis());
+        }
+
+        assertThat(restore(RestorePoint.LATEST, fulls)).isEqualTo(commits(5, 8));
+        assertThat(restore(atSecond(107), fulls)).isEqualTo(commits(5, 7));
+        assertThat(restore(atSecond(12), fulls)).isEqualTo(givenUp.subList(5, 12));
+        assertThat(restore(RestorePoint.parse("1.120"), fulls)).isEqualTo(givenUp.subList(5, 12));
+        assertThat(restore(RestorePoint.parse("1.30"), fulls)).isEqualTo(commits(0, 3));
+        assertRefused("Give a time", RestorePoint.parse("1.70"), fulls);
+        assertRefused("has a gap", atSecond(50), fulls);
+        assertRefused("no full backup", RestorePoint.LATEST, fulls[0], fulls[1]);
+
+        for (Path file : files().subList(0, files().size() - 1)) {
+            Files.delete(file);
+        }
+        assertRefused("different histories", RestorePoint.LATEST, fulls);
+    }
+
+    private static RestorePoint atSecond(int second) {
+        return RestorePoint.parse(Instant.ofEpochSecond(second).toString());
     }
 
     @ParameterizedTest
