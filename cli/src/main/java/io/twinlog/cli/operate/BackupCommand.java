@@ -103,7 +103,14 @@ public final class BackupCommand implements Callable<Integer> {
                 file = folder.resolve(
                         Instant.now().truncatedTo(ChronoUnit.MILLIS).toString().replace(":", "")
                                 + RestorePlan.FULL_SUFFIX);
-                report(makeFile(db));
+                // A node keeps its checkpoint, and serves no other backup, until the connection closes.
+                try (Twinlog copier = client.connect()) {
+                    copier.tables().schema();
+                    if (copier.clusterId() != db.clusterId()) {
+                        throw ErrorCode.INCOMPATIBLE.failure("the nodes now belong to another cluster");
+                    }
+                    report(makeFile(copier));
+                }
                 return file;
             };
             try (ChangeWriter writer = new ChangeWriter(folder, db.clusterId())) {

@@ -275,6 +275,8 @@ class ContinuousBackupTest {
             assertThat(deadline - db.tables().expiryTimeMillis(again)).isBetween(3_000_000L, 4_000_000L);
             await(() ->
                     cluster.status("n1").orElseThrow().get("backupAgeSeconds").size() == 2);
+            String beside = "--connect " + cluster.node("n1").seat() + " --to " + folder.resolve("beside");
+            assertThat(run(new BackupCommand(), beside)).contains("Wrote");
 
             killFollowers();
             Path changes = backup().resolve("00000001.changes");

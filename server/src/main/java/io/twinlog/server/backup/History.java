@@ -15,8 +15,9 @@ record History(List<ChangeFile> files) {
     /** The one that has the point. If none has, it is the nearest, and a plan will say what that lacks. */
     static History at(RestorePoint point, List<ChangeFile> files) throws IOException {
         List<History> all = split(files);
-        List<History> reaching =
-                all.stream().filter(one -> point.isReachedBy(one.files.getLast())).toList();
+        List<History> reaching = all.stream()
+                .filter(one -> point.isReachedBy(one.files.getLast()))
+                .toList();
         History nearest = reaching.isEmpty() ? all.getLast() : reaching.getFirst();
         if (point.millis() != RestorePoint.LATEST.millis()) {
             int first = files.indexOf(nearest.files.getFirst());
@@ -38,7 +39,8 @@ record History(List<ChangeFile> files) {
         List<History> all = new ArrayList<>();
         int first = 0;
         for (int next = 1; next <= files.size(); next++) {
-            if (next == files.size() || goesBack(files.get(next - 1).end(), files.get(next).start())) {
+            if (next == files.size()
+                    || goesBack(files.get(next - 1).end(), files.get(next).start())) {
                 all.add(new History(files.subList(first, next)));
                 first = next;
             }

@@ -94,7 +94,8 @@ class RestorePlanTest {
             Writes.append(writes, table, someBytes(), random.nextBoolean() ? someBytes() : null, someBytes());
         }
         SchemaChange change = random.nextInt(4) == 0 ? newTable() : null;
-        apply(new DiskCommand.Commit(1, new CallId(0, 0), new byte[0], change, writes.toByteArray(), startMillis + number * 1000L));
+        apply(new DiskCommand.Commit(
+                1, new CallId(0, 0), new byte[0], change, writes.toByteArray(), startMillis + number * 1000L));
         long position = number == COMMITS ? Version.END_OF_EPOCH + 1 : 10L * number;
         List<byte[]> stored = apply(new DiskCommand.Settle(1, List.of(position), List.of(), List.of()));
         records.add(new RedoRecord(
