@@ -4,6 +4,9 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 
 | bug | state |
 | --- | --- |
+| [A restore mixed two histories that shared their versions](restore-mixes-two-histories.md) | Fixed |
+| [`backup --follow` kept a node's checkpoint for as long as it ran](follower-keeps-its-checkpoint.md) | Fixed |
+| [A new era forgets the ages of backups](an-era-forgets-the-ages-of-backups.md) | Open |
 | [Aedes resumed a session that a clean start had ended](aedes-resumes-an-ended-session.md) | Fixed |
 | [The agent admitted an empty client ID](agent-admits-an-empty-client-id.md) | Fixed |
 | [Other files passed for Artemis's users](other-files-pass-for-artemis-users.md) | Fixed |
