@@ -156,7 +156,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** With the root's rights, if the cluster has credentials. */
     public Options client() {
-        Options options = Twinlog.options(seatAddresses());
+        return client(seatAddresses());
+    }
+
+    public Options client(List<String> addresses) {
+        Options options = Twinlog.options(addresses);
         security.ifPresent(secured -> options.tls(secured.trust()).token(secured.token()));
         return options;
     }

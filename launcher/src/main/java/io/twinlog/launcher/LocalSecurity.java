@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 
-/** TLS and a root token for a cluster on loopback, kept in its folder. All its nodes share one certificate. */
+/** TLS and a root token for a cluster on this machine, kept in its folder. All its nodes share one certificate. */
 public record LocalSecurity(Certificates files) {
     private static final String FOLDER = "certs";
     private static final String NODE = "local";
@@ -19,11 +19,16 @@ public record LocalSecurity(Certificates files) {
 
     /** Comes before the cluster is made in that folder. Each node then needs the {@link #flags}. */
     public static LocalSecurity create(Path clusterFolder) {
+        return create(clusterFolder, List.of("127.0.0.1"));
+    }
+
+    /** The same, for nodes that are reached at these names or addresses. */
+    public static LocalSecurity create(Path clusterFolder, List<String> hosts) {
         Certificates files = new Certificates(clusterFolder.resolve(FOLDER));
         try {
             files.createAuthority();
             files.createRootToken();
-            files.createNode(NODE, List.of("127.0.0.1"), LIFE);
+            files.createNode(NODE, hosts, LIFE);
         } catch (IOException | GeneralSecurityException e) {
             throw new LaunchException("cannot make certificates in " + files.folder(), e);
         }

@@ -28,6 +28,9 @@ final class FaultOptions {
             description = "Of the churn, or of a run with --connect. Default: ${DEFAULT-VALUE}.")
     int seconds = 1_800;
 
+    @Option(names = "--tls", description = "Give the nodes TLS and credentials.")
+    boolean tls;
+
     @Option(names = "--server-flag", paramLabel = "FLAG", description = "For every node, such as --memory=4g.")
     List<String> serverFlags = new ArrayList<>();
 

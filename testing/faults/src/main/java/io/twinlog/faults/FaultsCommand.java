@@ -108,6 +108,9 @@ public final class FaultsCommand implements Callable<Integer> {
         if (names.isEmpty() == seats.isEmpty()) {
             throw new IllegalArgumentException("name scenarios (see --list), or give --connect, but not both");
         }
+        if (options.tls && !seats.isEmpty()) {
+            throw new IllegalArgumentException("--tls does not go with --connect");
+        }
         if (faultLog != null && seats.isEmpty()) {
             throw new IllegalArgumentException("--fault-log goes with --connect");
         }

@@ -4,7 +4,6 @@ import static io.twinlog.faults.stage.BrokenExpectation.expect;
 
 import io.twinlog.bench.load.Figures;
 import io.twinlog.checker.history.History;
-import io.twinlog.client.Twinlog;
 import io.twinlog.faults.report.Chronicle;
 import io.twinlog.faults.report.Chronicle.Result.State;
 import io.twinlog.faults.scenarios.Scenario;
@@ -32,10 +31,10 @@ final class ScenarioRun {
 
     static void run(List<Scenario> scenarios, Path folder, FaultOptions options, Chronicle chronicle) {
         History history = new History();
-        try (Site site = new Site(folder, options.nodes, options.serverFlags)) {
+        try (Site site = new Site(folder, options.nodes, options.serverFlags, options.tls)) {
             Runtime.getRuntime().addShutdownHook(new Thread(site::close));
             Stage stage = new Stage(site, chronicle, history, options.wave.seed);
-            Load load = new Load(() -> Twinlog.options(stage.addresses()), options, chronicle, history);
+            Load load = new Load(stage::clientOptions, options, chronicle, history);
             try (stage;
                     load) {
                 ScenarioRun run = new ScenarioRun(stage, load, chronicle);

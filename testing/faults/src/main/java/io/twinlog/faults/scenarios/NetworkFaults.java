@@ -117,7 +117,7 @@ final class NetworkFaults {
 
     private static void detour(Stage stage) {
         List<Lease.State> news = new CopyOnWriteArrayList<>();
-        try (Twinlog db = Twinlog.options(stage.addresses()).connect();
+        try (Twinlog db = stage.clientOptions().connect();
                 Lease _ = db.leases().hold(Duration.ofSeconds(3), news::add)) {
             List<String> leader = stage.lockManager();
             stage.links().cut(leader, Links.CLIENTS);

@@ -4,11 +4,13 @@ import io.twinlog.faults.disk.AgentDisks;
 import io.twinlog.faults.network.PrivateNetwork;
 import io.twinlog.launcher.FreePorts;
 import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.LocalSecurity;
 import io.twinlog.launcher.NodeSpec;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where the nodes run: each on a host of a private network, or all on loopback. Some hosts are spare. */
@@ -23,7 +25,7 @@ public final class Site implements AutoCloseable {
     private final @Nullable PrivateNetwork network;
     private final LocalCluster cluster;
 
-    public Site(Path folder, int seats, List<String> serverFlags) {
+    public Site(Path folder, int seats, List<String> serverFlags, boolean tls) {
         this.folder = folder.toAbsolutePath();
         names = IntStream.rangeClosed(1, seats + SPARE_HOSTS)
                 .mapToObj(number -> "n" + number)
@@ -36,12 +38,29 @@ public final class Site implements AutoCloseable {
             specs.add((network == null ? spec.withFlags(flags) : onHost(spec, network, flags))
                     .withJvmFlags(List.of(faultyDisk)));
         }
+        if (tls) {
+            addFlags(LocalSecurity.create(this.folder, hostNames()).flags());
+        } else if (network != null) {
+            addFlags(List.of("--insecure"));
+        }
         cluster = LocalCluster.create(this.folder, specs.subList(0, seats));
+    }
+
+    private List<String> hostNames() {
+        return specs.stream()
+                .flatMap(spec -> Stream.of(spec.seat(), spec.http()))
+                .map(address -> address.substring(0, address.lastIndexOf(':')))
+                .distinct()
+                .toList();
+    }
+
+    private void addFlags(List<String> more) {
+        specs.replaceAll(spec -> spec.withFlags(
+                Stream.concat(spec.flags().stream(), more.stream()).toList()));
     }
 
     private static NodeSpec onHost(NodeSpec spec, PrivateNetwork network, List<String> flags) {
         String host = network.addressOf(spec.name());
-        flags.add("--insecure");
         return NodeSpec.of(
                         spec.name(),
                         spec.rack(),

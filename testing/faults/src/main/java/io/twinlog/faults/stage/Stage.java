@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.checker.history.History;
 import io.twinlog.checker.history.Seating;
 import io.twinlog.client.Columns;
+import io.twinlog.client.Options;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.faults.report.Chronicle;
@@ -61,7 +62,11 @@ public final class Stage implements AutoCloseable {
     }
 
     private Twinlog newClient() {
-        return Twinlog.options(addresses()).timeout(COMMIT_LIMIT).connect();
+        return clientOptions().timeout(COMMIT_LIMIT).connect();
+    }
+
+    public Options clientOptions() {
+        return cluster.client(addresses());
     }
 
     public List<String> addresses() {
