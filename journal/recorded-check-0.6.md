@@ -2,6 +2,7 @@
 
 Clients recorded what they sent and got back while nodes failed, and checkers compared that record with the promises. The recorders and checkers were written apart from the product, for release 0.5.0, and are not in this repository.
 **They found no lost write and no wrong answer in 11 runs with 518 faults.** Their one objection was [a known exit code](#the-objection).
+[Two later runs](#the-check-of-4ba22eee), one with nine seats and TLS, come with the list of promises.
 
 ## Method
 
@@ -75,3 +76,58 @@ In seed 601 a node got SIGTERM about 15 ms after it was started, and died of the
 - Nine seats, the brief's rate, real disks, TLS, credentials, upgrades and the Artemis plugin.
 - How late a lease may end. Its row was seen up to 20 s after its time, which was not traced.
 - Why the longest recoveries took so long. Only that of seed 604 was traced, mostly to a slow start of the JVM.
+
+## The check of `4ba22eee`
+
+This commit has read-ahead, work stealing, the memory log's ring, the change log and the registry without notices. It had two runs, each on eight cores of a shared machine. **Neither had the brief's rate, or the agent.**
+
+**Run A** had nine seats with TLS and the root token. It used the runner of this repository, which gained `--tls` for it:
+
+```text
+./twinlog faults kill-lock-manager cut-off-lock-manager power-loss churn --seconds 30 --fresh-ids --tls --rate 5000 --devices 30000
+```
+
+None of the wave's 509,747 transactions failed or was wrong, and the 6,030 recorded ones had no anomaly. The seed was 91593377645477.
+
+| fault | longest time with no commit |
+| --- | --- |
+| The lock manager is killed | 0.25 s |
+| It is cut off from the other nodes | 0.50 s |
+| Five of nine are killed and restarted, while two survivors are stale | 12.3 s, and one reset |
+| Churn for 41 s, with a follower's restart | 0.24 s; 0.35 s on disk |
+
+**Run B** was the check above, with seed 801: five seats, strict disks, no TLS, 100 s, 24 faults and 3 resets. The longest recovery took 3.6 s. It replayed 112,050 programs, and could not replay 17,953 near resets.
+
+**Run B counts as failed, for two objections to one commit.** A mixed transaction was acknowledged at 3.17467, under a millisecond before a majority was killed. The watches gave its disk change after the outage, at a position above 2<sup>62</sup> of the same epoch.
+The checker is older than the change log, and missed the change at the first version and its cause at the second. The record was then read by hand. Each of the five watches that covered the row gave the change once, with the right values, before the reset. None had passed 3.17467 without it.
+The manual [allows that move](../docs/guarantees.md#watches), and now also says that the writer may have been told the earlier version. The checker was not changed, and the run was not repeated.
+
+### The promises
+
+The first six are the brief's. [Guarantees](../docs/guarantees.md) has the full wording.
+
+| promise | evidence | result |
+| --- | --- | --- |
+| Acknowledged disk writes last | The final reads of both runs | Held; no real power cut |
+| One serial order, in real time, across both kinds of table | Both histories | Held |
+| Memory tables are whole or empty, and stale rows never return | A: five of nine restarted | Held |
+| A call is applied whole or not at all, and at most once | A: 1,329 refused and 15 in doubt; and B | Held |
+| In a failover at 60,000 a second, old locks never commit | A: 12 of 12 holders were refused | Held **at 5,000 a second** |
+| Sustained churn stays within 2 GB a node, and does not pause disk commits | A: at most 787 MB resident, up from 750 MB | **Not shown**: too short and too small |
+| All seats hold the same rows | A: 297,537 rows and index entries on nine seats | Held |
+| An interactive transaction commits, or throws, only on reads that were true at one moment | B: 1,033 commits and 280 exceptions | Held; whether any read ahead was not counted |
+| A keyed request runs at most once, and gets its first answer | B: 2,074 keys | Held |
+| Leases and rows never end early, and a lease takes only its own rows | B: 132 leases and 477 expiries | Held. The p99 of lateness in 194 timed expiries was 46 s, outages included, which was not traced |
+| A watch gives each change once, in order | B: 21,862 changes on 155 watches | The objection above |
+| A watch of a disk table resumes with no gap, and misses nothing at a reset | B: 45 watches, 21 of them resumed, and 21 reports of a reset | No gap |
+| A mirror never goes back, and a listing has each lasting row once | B: 18,779 look-ups and 108 listings | Held |
+| Columns and indexes change under load | B: 34 changes and 29 builds | Held |
+| In the Java registry, no ID stays live twice, and no device is dropped without a rival | B: 680 admissions | Held |
+| A full backup shows one moment | B: one backup | Held |
+| Commits resume once a majority is up | Every fault of both runs | Held |
+| The agent keeps devices through restarts, resets and outages, and no ID stays live twice through it | | Not checked; no recorder uses the agent |
+| Brokers' [users, permissions, limits, kicks and sessions](../docs/brokers.md#promises), and the Artemis plugin | | Not checked |
+| A credential has only its rights and caps, gets an equal share, and can be revoked | | Not checked |
+| A continuous backup restores exactly the point that is asked for, or refuses | | Not checked |
+| A watch of several tables; a gap for every watch when seats differ | | Not checked |
+| Eras, forks, limits, embedding, import and export, upgrades and alerts | | Not checked |
