@@ -11,6 +11,7 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.raft.Entry;
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -24,12 +25,15 @@ import java.util.function.Consumer;
 /**
  * The writes that turn the start of another node's checkpoint into a snapshot of this node's tables. No two nodes have the
  * same files, so it sends rows: first those that the joiner lacks, and then those of its own that the disk log shows to
- * have changed. It sends the change log whole. Each part is a {@link ResumePoint} and a {@link WriteBatch}.
+ * have changed. The joiner keeps whole segments of the change log. Each part is a {@link ResumePoint} and a {@link WriteBatch}.
  */
 final class ResumedCheckpoint implements Store.Checkpoint {
     private static final byte[] ROWS_START = {StoreKeys.ROWS};
     private static final byte[] ROWS_END = {StoreKeys.ROWS + 1};
     private static final byte[] CHANGES_END = {StoreKeys.CHANGES + 1};
+    /** A row's key begins with its table. A key of the change log begins with its segment, and then has a table. */
+    private static final int ID_END = 1 + Integer.BYTES;
+
     private static final int PAGE_ROWS = 16_384;
     private static final int KEYS_PER_PART = 1024;
 
@@ -47,7 +51,7 @@ final class ResumedCheckpoint implements Store.Checkpoint {
 
     /** The first makes the next part, and takes itself out when it has made its last. */
     private final Deque<Runnable> stages = new ArrayDeque<>(
-            List.of(this::sendMissingRows, this::sendChangedRows, this::sendDroppedTables, this::sendState));
+            List.of(this::sendMissingRows, this::sendChangedRows, this::sendDeletedRanges, this::sendState));
 
     private final NavigableSet<byte[]> changedKeys = new TreeSet<>(Arrays::compareUnsigned);
     private final Map<Integer, byte[]> recentParts = new HashMap<>();
@@ -56,7 +60,7 @@ final class ResumedCheckpoint implements Store.Checkpoint {
     private boolean making;
     private byte[] nextRow;
     private long nextEntry;
-    private int nextTable;
+    private byte[] nextRange = ROWS_START;
     private byte[] nextState = {};
 
     private ResumedCheckpoint(
@@ -73,8 +77,16 @@ final class ResumedCheckpoint implements Store.Checkpoint {
         this.applied = applied;
         this.onFailure = onFailure;
         this.partBytes = context.settings.sizes().appendBytes();
-        this.nextRow = start.end()[0] == StoreKeys.ROWS ? start.end() : ROWS_END;
+        this.nextRow = firstToSend(start.end());
         this.nextEntry = start.currentThrough() + 1;
+    }
+
+    /** The joiner's last segment of the change log may have grown since. Earlier ones can only have lost whole ranges. */
+    private static byte[] firstToSend(byte[] end) {
+        if (end[0] == StoreKeys.CHANGES) {
+            return Arrays.copyOf(end, Math.min(end.length, ID_END));
+        }
+        return end[0] == StoreKeys.ROWS ? end : ROWS_END;
     }
 
     static boolean isPossible(DiskMember member, ResumePoint start) {
@@ -147,7 +159,10 @@ final class ResumedCheckpoint implements Store.Checkpoint {
 
     private void sendMissingRows() {
         snapshot.scan(nextRow, CHANGES_END, PAGE_ROWS, partBytes, page -> {
-            WriteBatch batch = made == 0 ? new WriteBatch().deleteRange(ROWS_END, CHANGES_END) : new WriteBatch();
+            WriteBatch batch = new WriteBatch();
+            if (made == 0) {
+                batch.deleteRange(nextRow[0] == StoreKeys.ROWS ? ROWS_END : nextRow, CHANGES_END);
+            }
             nextRow = putAll(page, batch, nextRow);
             send(batch, !page.more());
         });
@@ -206,21 +221,19 @@ final class ResumedCheckpoint implements Store.Checkpoint {
         makeNext();
     }
 
-    private void sendDroppedTables() {
-        byte[] from = tableStart(nextTable);
-        snapshot.scan(from, ROWS_END, 1, 1, page -> {
-            int found = page.rows().isEmpty()
-                    ? Integer.MAX_VALUE
-                    : new ByteSource(page.rows().getFirst().key(), 1, Integer.BYTES).readInt();
-            WriteBatch batch =
-                    found > nextTable ? new WriteBatch().deleteRange(from, tableStart(found)) : new WriteBatch();
-            nextTable = found + 1;
-            send(batch, page.rows().isEmpty() || Arrays.compareUnsigned(tableStart(nextTable), start.end()) >= 0);
+    /** Steps from table to table, and deletes what lies between: dropped tables, their changes, and cut segments. */
+    private void sendDeletedRanges() {
+        byte[] from = nextRange;
+        byte[] limit = from[0] == StoreKeys.ROWS ? ROWS_END : CHANGES_END;
+        int length = from[0] == StoreKeys.ROWS ? ID_END : ID_END + Integer.BYTES;
+        snapshot.scan(from, limit, 1, 1, page -> {
+            boolean isEmpty = page.rows().isEmpty();
+            byte[] found = isEmpty ? limit : Arrays.copyOf(page.rows().getFirst().key(), length);
+            nextRange = isEmpty ? limit : new BigInteger(found).add(BigInteger.ONE).toByteArray();
+            send(
+                    Arrays.equals(Arrays.copyOf(from, length), found) ? new WriteBatch() : new WriteBatch().deleteRange(from, found),
+                    Arrays.equals(nextRange, CHANGES_END) || Arrays.compareUnsigned(nextRange, start.end()) >= 0);
         });
-    }
-
-    private static byte[] tableStart(int id) {
-        return new ByteSink().writeRaw(ROWS_START).writeInt(id).toByteArray();
     }
 
     private void sendState() {

@@ -49,7 +49,41 @@ class ResumedDiskCopyTest {
     @ParameterizedTest
     @CsvSource({"1, 1", "2, 1", "3, 2", "4, 2", "5, 3", "6, 3"})
     void theCopyGoesOnWhereItWas(long seed, int deaths) {
-        start(seed, deaths);
+        start(seed, deaths, SHORT_CHANGE_LOG);
+        beginCopy();
+        changeRowsFor(5 * SECOND);
+        cluster.await(db.tables().dropAsync(tables.removeFirst()));
+        List<SimulatedNode> dead = new ArrayList<>();
+        for (int death = 0; death < deaths; death++) {
+            SimulatedNode source = cluster.node(sources.getLast());
+            source.kill();
+            changeRowsFor(2 * SECOND);
+            dead.add(source);
+        }
+        changeRowsFor(6 * SECOND);
+        checkResumed(dead);
+    }
+
+    /** The change log takes over ten seconds more. Segments that the joiner has are then cut, and lose a table. */
+    @ParameterizedTest
+    @CsvSource({"7, 1", "8, 2", "9, 3"})
+    void soItDoesInTheChangeLog(long seed, int deaths) {
+        start(seed, deaths, new ChangeRetention(Duration.ofHours(1), 1_400_000));
+        beginCopy();
+        cluster.runFor(18 * SECOND);
+        cluster.await(db.tables().dropAsync(tables.remove(1)));
+        cluster.await(db.runAsync(rowsOf(tables.getFirst(), ROWS, 500)));
+        List<SimulatedNode> dead = new ArrayList<>();
+        for (int death = 0; death < deaths; death++) {
+            dead.add(cluster.node(sources.getLast()));
+            dead.getLast().kill();
+            cluster.runFor(SECOND);
+        }
+        cluster.runFor(5 * SECOND);
+        checkResumed(dead);
+    }
+
+    private void beginCopy() {
         changeRowsFor(2 * SECOND);
         cluster.awaitReady(cluster.nodes());
         SimulatedNode joiner =
@@ -66,17 +100,9 @@ class ResumedDiskCopyTest {
             assertThat(tries).as("commits before the copy begins").isLessThan(1000);
             changeRowsFor(MILLISECOND);
         }
-        changeRowsFor(5 * SECOND);
-        cluster.await(db.tables().dropAsync(tables.removeFirst()));
-        List<SimulatedNode> dead = new ArrayList<>();
-        for (int death = 0; death < deaths; death++) {
-            SimulatedNode source = cluster.node(sources.getLast());
-            source.kill();
-            changeRowsFor(2 * SECOND);
-            dead.add(source);
-        }
-        changeRowsFor(6 * SECOND);
+    }
 
+    private void checkResumed(List<SimulatedNode> dead) {
         assertThat(cluster.world().trace().count(Coverage.DISK_COPY_RESUMED))
                 .as("from %s", sources)
                 .isOne();
@@ -86,12 +112,12 @@ class ResumedDiskCopyTest {
         Agreement.checkAtRest(cluster, cluster.nodes());
     }
 
-    private void start(long seed, int deaths) {
+    private void start(long seed, int deaths, ChangeRetention retention) {
         random = new Random(seed);
         cluster = SimulatedCluster.start(
                 seed,
                 3 + 2 * deaths,
-                node -> new NodeSettings(node.with(SLOW_COPY), EngineSettings.DEFAULT.with(SHORT_CHANGE_LOG)));
+                node -> new NodeSettings(node.with(SLOW_COPY), EngineSettings.DEFAULT.with(retention)));
         cluster.setDisks(MILLISECOND, 1 << 13);
         db = cluster.connect();
         for (String table : tables) {
@@ -101,13 +127,17 @@ class ResumedDiskCopyTest {
                             .column("text", STRING)
                             .build()));
             for (long from = 0; from < ROWS; from += 100) {
-                Steps steps = new Steps();
-                for (long id = from; id < from + 100; id++) {
-                    steps.put(table, with("id", 2 * id).and("text", "x".repeat(200)));
-                }
-                cluster.await(db.runAsync(steps));
+                cluster.await(db.runAsync(rowsOf(table, from, 100)));
             }
         }
+    }
+
+    private static Steps rowsOf(String table, long from, int count) {
+        Steps steps = new Steps();
+        for (long id = from; id < from + count; id++) {
+            steps.put(table, with("id", 2 * id).and("text", "x".repeat(200)));
+        }
+        return steps;
     }
 
     private void changeRowsFor(long nanos) {
