@@ -31,7 +31,10 @@ final class ChangeReader {
      * The disk index of the last commit that the listener got as it was published. If a reset has since moved that commit or
      * earlier ones to the end of their epoch, they come again, with that index in their versions.
      */
-    long lastDiskIndex;
+    private long lastDiskIndex;
+
+    /** The listener may have had changes up to this version whose disk indexes are not known, as from an earlier watch. */
+    private Version heardThrough = Version.ZERO;
 
     ChangeReader(Calls calls, List<String> tables, List<Value> prefix, Mailbox mailbox, Consumer<WatchEvent> listener) {
         this.calls = calls.inEpoch(0).onAnyNode().regardless();
@@ -41,8 +44,44 @@ final class ChangeReader {
         this.listener = listener;
     }
 
+    /** The listener has had all up to this version as it was published. The disk index is zero if it is not known. */
+    void notePublished(Version version, long diskIndex) {
+        lastDiskIndex = diskIndex;
+        heardThrough = diskIndex == 0 ? version : Version.ZERO;
+    }
+
+    /** It is a gap if a reset has moved changes that the listener may or may not have had. */
     CompletableFuture<ChangePage> readPage(Version until) {
-        return calls.call(new Command.ReadChanges(tables, prefix, through, until))
+        return read(through, until)
+                .thenCompose(page -> mayRepeat(page)
+                        ? movedCommitsAreUnheard().thenApply(unheard -> unheard ? page : ChangePage.gapThrough(until))
+                        : CompletableFuture.completedFuture(page));
+    }
+
+    private boolean mayRepeat(ChangePage page) {
+        if (heardThrough.position() == 0 || heardThrough.position() >= Version.END_OF_EPOCH) {
+            return false;
+        }
+        return isMovedIn(heardThrough.epoch(), page.through())
+                || page.runs().stream()
+                        .flatMap(run -> run.changes().stream())
+                        .anyMatch(change ->
+                                isMovedIn(heardThrough.epoch(), new Version(page.epoch(), change.position())));
+    }
+
+    private static boolean isMovedIn(long epoch, Version version) {
+        return version.epoch() == epoch && version.position() >= Version.END_OF_EPOCH;
+    }
+
+    /** Commits settle in order, so one that has kept a version of {@link #heardThrough} or later precedes all that moved. */
+    private CompletableFuture<Boolean> movedCommitsAreUnheard() {
+        long epoch = heardThrough.epoch();
+        return read(new Version(epoch, heardThrough.position() - 1), new Version(epoch, Version.END_OF_EPOCH - 1))
+                .thenApply(kept -> kept.isGap() || kept.epoch() != 0);
+    }
+
+    private CompletableFuture<ChangePage> read(Version after, Version until) {
+        return calls.call(new Command.ReadChanges(tables, prefix, after, until))
                 .thenApply(result -> ChangePageCodec.decode(result.encoded()));
     }
 
@@ -59,6 +98,11 @@ final class ChangeReader {
         enter(page.through().epoch());
         if (through.compareTo(page.through()) < 0) {
             through = page.through();
+            if (isMovedIn(through.epoch(), through)) {
+                // A new watch must not resume before a moved commit that this one would drop.
+                through = new Version(
+                        through.epoch(), Math.max(through.position(), Version.END_OF_EPOCH + lastDiskIndex));
+            }
             tell(new WatchEvent.Changes(new ArrayList<>(), through));
         }
         mailbox.execute(() -> calls.driver().execute(then));

@@ -62,8 +62,8 @@ final class GapFiller implements Subscription.Listener {
             next.onChanges(batch, names, shared, finished);
             reader.through = batch.through();
             if (!batch.changes().isEmpty()) {
-                reader.lastDiskIndex =
-                        batch.changes().get(batch.changes().size() - 1).diskIndex();
+                Reply.Change last = batch.changes().get(batch.changes().size() - 1);
+                reader.notePublished(new Version(batch.through().epoch(), last.position()), last.diskIndex());
             }
             spared = false;
             skipped = false;
@@ -73,9 +73,15 @@ final class GapFiller implements Subscription.Listener {
     @Override
     public void onReset(Version start) {
         inTurn(() -> {
-            if (start.epoch() > reader.through.epoch() && isInChangeLog()) {
+            long epoch = reader.through.epoch();
+            if (epoch > 0 && start.epoch() > epoch && isInChangeLog()) {
                 fill(start);
             } else {
+                // The watch is from before the first epoch, or the disks went back and its epoch was used again.
+                if (isInChangeLog() && (epoch > 0 || start.epoch() > 1)) {
+                    next.onGap(start);
+                }
+                reader.notePublished(start, 0);
                 reader.through = start;
                 next.onReset(start);
             }
@@ -118,8 +124,7 @@ final class GapFiller implements Subscription.Listener {
     }
 
     private boolean isInChangeLog() {
-        return reader.through.epoch() > 0
-                && reader.calls.core().catalog().protocolVersion() >= Wire.RELEASE_0_6_VERSION
+        return reader.calls.core().catalog().protocolVersion() >= Wire.RELEASE_0_6_VERSION
                 && reader.calls
                         .core()
                         .catalog()

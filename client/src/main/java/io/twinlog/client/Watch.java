@@ -14,6 +14,7 @@ import io.twinlog.protocol.Version;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -169,7 +170,9 @@ public final class Watch implements AutoCloseable {
         private final Subscription subscription;
 
         Feed(Command.Watch what, boolean eager) {
-            filler = new GapFiller(reader(List.of(what.table()), what.prefix()), this, this::hasNode);
+            ChangeReader reader = reader(List.of(what.table()), what.prefix());
+            reader.notePublished(Objects.requireNonNullElse(what.after(), Version.ZERO), 0);
+            filler = new GapFiller(reader, this, this::hasNode);
             subscription = new Subscription(
                     what.table(), what.prefix(), what.after(), calls.terms(), eager, eager ? this : filler);
         }

@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param isGap the changes that come next are no longer known
  * @param through no change up to this version is still to come
- * @param epoch that of the changes
+ * @param epoch that of the commits that it covers, whichever tables they wrote, or zero if there are none
  */
 public record ChangePage(boolean isGap, Version through, long epoch, List<Run> runs) {
     /** Changes of one table, with the columns that it had then. */

@@ -228,10 +228,14 @@ final class ResumedCheckpoint implements Store.Checkpoint {
         int length = from[0] == StoreKeys.ROWS ? ID_END : ID_END + Integer.BYTES;
         snapshot.scan(from, limit, 1, 1, page -> {
             boolean isEmpty = page.rows().isEmpty();
-            byte[] found = isEmpty ? limit : Arrays.copyOf(page.rows().getFirst().key(), length);
-            nextRange = isEmpty ? limit : new BigInteger(found).add(BigInteger.ONE).toByteArray();
+            byte[] found =
+                    isEmpty ? limit : Arrays.copyOf(page.rows().getFirst().key(), length);
+            nextRange =
+                    isEmpty ? limit : new BigInteger(found).add(BigInteger.ONE).toByteArray();
             send(
-                    Arrays.equals(Arrays.copyOf(from, length), found) ? new WriteBatch() : new WriteBatch().deleteRange(from, found),
+                    Arrays.equals(Arrays.copyOf(from, length), found)
+                            ? new WriteBatch()
+                            : new WriteBatch().deleteRange(from, found),
                     Arrays.equals(nextRange, CHANGES_END) || Arrays.compareUnsigned(nextRange, start.end()) >= 0);
         });
     }

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /** Consecutive commits of one epoch that were read from the {@link ChangeLog}, with their writes to some tables. */
 final class ChangeLogSlice {
@@ -140,9 +141,11 @@ final class ChangeLogSlice {
     ChangePage forWatch(Version after, Version until, byte[] prefix, Schema schema, DiskState disk) {
         List<ChangePage.Run> runs = new ArrayList<>();
         Map<Table, Table> shown = new HashMap<>();
+        Predicate<LoggedCommit> isWanted = commit ->
+                commit.version().compareTo(after) > 0 && commit.version().compareTo(until) <= 0;
         for (int i = 0; i < writes.size(); i++) {
             LoggedCommit commit = writes.get(i).commit;
-            if (commit.version().compareTo(after) <= 0 || commit.version().compareTo(until) > 0) {
+            if (!isWanted.test(commit)) {
                 continue;
             }
             Table latest = Objects.requireNonNull(schema.withId(writes.get(i).tableId));
@@ -155,7 +158,7 @@ final class ChangeLogSlice {
                 runs.add(new ChangePage.Run(shown.computeIfAbsent(then, _ -> Delivery.asShown(then, latest)), changes));
             }
         }
-        return new ChangePage(false, earlier(through, until), epoch(), runs);
+        return new ChangePage(false, earlier(through, until), commits.stream().anyMatch(isWanted) ? epoch() : 0, runs);
     }
 
     private static List<Reply.Change> changesIn(

@@ -5,6 +5,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Row;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
@@ -165,6 +166,15 @@ class ChangeLogTest extends EngineScenario {
         create(counters(diskTable(OTHER)));
         Heard one = watch(db, null, DISK);
         Heard several = watch(db, null, DISK, OTHER);
+        overtakeACommit(one, heardBefore);
+
+        assertThat(one.words()).containsExactly("a", "Reset");
+        assertThat(several.words()).containsExactly("a", "Reset");
+        assertThat(several.changes.getFirst().version().position()).isGreaterThan(Version.END_OF_EPOCH);
+    }
+
+    /** Writes the row "a", and cuts all power before that commit is settled. */
+    private void overtakeACommit(Heard one, boolean heardBefore) {
         SimulatedNode manager = manager();
         cluster.runFor(SECOND);
         manager.life().peers().setBlocked(Lane.MEMORY_LOG, !heardBefore);
@@ -178,10 +188,54 @@ class ChangeLogTest extends EngineScenario {
         hangFlushes(0);
         cluster.nodes().forEach(SimulatedNode::start);
         cluster.awaitReady(cluster.nodes());
+    }
 
-        assertThat(one.words()).containsExactly("a", "Reset");
-        assertThat(several.words()).containsExactly("a", "Reset");
-        assertThat(several.changes.getFirst().version().position()).isGreaterThan(Version.END_OF_EPOCH);
+    private Heard resumeAfterAnOvertakenCommit() {
+        Heard first = watch(db, null, DISK);
+        overtakeACommit(first, true);
+        Heard second = watch(cluster.connect(), first.changes.getFirst().version(), DISK);
+        write("b", DISK);
+        return second;
+    }
+
+    @Test
+    void aNewWatchDoesNotRepeatACommitThatAResetMoved() {
+        assertThat(resumeAfterAnOvertakenCommit().words()).doesNotContain("a").endsWith("Reset", "b");
+    }
+
+    @Test
+    @KnownBug(journal = "a-new-watch-repeats-a-moved-commit", failsWith = "Gap")
+    void norDoesItGetAGap() {
+        assertThat(resumeAfterAnOvertakenCommit().words()).containsExactly("Reset", "b");
+    }
+
+    @Test
+    void aWatchFromVersionZeroIsToldThatItMissesEarlierEpochs() {
+        write("a", DISK);
+        assertThat(watch(db, Version.ZERO, DISK).words()).containsExactly("Reset", "a");
+        reset();
+        write("b", DISK);
+        assertThat(watch(db, Version.ZERO, DISK).words()).containsExactly("Gap", "Reset", "b");
+    }
+
+    @Test
+    void aNewWatchDoesNotSkipAMovedCommitInSilence() {
+        Version start = write("before", MEMORY);
+        overtakeACommit(watch(db, null, DISK), false);
+        assertThat(watch(db, start, DISK).words()).isIn(List.of("a", "Reset"), List.of("Gap", "Reset"));
+    }
+
+    @Test
+    void aMovedCommitComesWithNoGapIfAnyTableHasASettledOneFromTheStartOn() {
+        create(counters(diskTable(OTHER)));
+        Version early = write("before", MEMORY);
+        Version settled = write("before", OTHER);
+        Heard open = watch(db, early, DISK);
+        write("later", MEMORY);
+        overtakeACommit(open, false);
+        for (Heard heard : List.of(open, watch(db, early, DISK), watch(db, settled, DISK))) {
+            assertThat(heard.words()).containsExactly("a", "Reset");
+        }
     }
 
     @Test

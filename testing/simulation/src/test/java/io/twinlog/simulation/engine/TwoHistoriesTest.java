@@ -163,6 +163,6 @@ class TwoHistoriesTest extends EngineScenario {
 
         bootFromSnapshot(other -> List.of("b", "c", "d").forEach(id -> await(increment(other, id, DISK))));
 
-        assertThat(heard).containsExactly("Reset", "b", "c", "d");
+        assertThat(heard).containsExactly("Gap", "Reset", "b", "c", "d");
     }
 }
