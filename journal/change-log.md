@@ -54,7 +54,6 @@ Each cut also forced a flush and a merge, which took merges from 3.2 s to 6.8 s.
 
 ## What remains
 
-- A reset moves unsettled commits to the end of their epoch, and nothing records whether they had been published. An open watch drops the repeats by their disk index. A new one knows only a version, so it may get them again.
-  A gap there would have come at nearly every reset under load.
+- A reset moves unsettled commits to the end of their epoch, and nothing records whether they had been published. An open watch drops the repeats by their disk index. A new one knows only a version, so it [gets a gap](bugs/a-new-watch-repeats-a-moved-commit.md) if it cannot place them.
+  At first it got them again, which spared the gap but broke the promise that each change comes once.
 - If every disk is put back from snapshots with no `--disk-restored`, a watcher gets only a reset. A backup notices, by the chain.
-- A copy of the tables whose source dies takes the change log again from its start.

@@ -4,6 +4,8 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 
 | bug | state |
 | --- | --- |
+| [A new watch repeated a commit that a reset had moved](a-new-watch-repeats-a-moved-commit.md) | Partly fixed |
+| [A resumed copy of the disk tables took the whole change log again](a-resumed-copy-resends-the-change-log.md) | Fixed |
 | [A restore mixed two histories that shared their versions](restore-mixes-two-histories.md) | Fixed |
 | [`backup --follow` kept a node's checkpoint for as long as it ran](follower-keeps-its-checkpoint.md) | Fixed |
 | [A new era forgets the ages of backups](an-era-forgets-the-ages-of-backups.md) | Open |
