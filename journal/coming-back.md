@@ -41,7 +41,7 @@ Profiles on a crowded machine gave these costs for each restarted node. They are
 | --- | --- | --- |
 | Peers speak TLS through BoringSSL | The two handshake threads used 0.41 and 0.45 s until ready, with four peers. Before, they used 0.71 to 0.90 s with only two peers, and 2.2 s with eight | Thread times. The earlier runs lasted longer, so they include later handshakes |
 | The clients' TLS context is given the cluster's authority | Netty read all of the JDK's authorities otherwise: 73 ms of a start | A profile; not timed alone |
-| The first survivor warms up while the majority is away, and gets the lead (1806036f). **Taken out again**, since it changes hand-overs and has had too little testing | Not timed alone | `PowerCutTest`; on three real nodes it made 126,000 calls before it took over |
+| The first survivor warms up while the majority is away, and gets the lead (1806036f). **Taken out again**, since it changes hand-overs and has had too little testing | See below | `PowerCutTest`; on three real nodes it made 126,000 calls before it took over |
 
 BoringSSL had been ruled out for peers, since it refuses Ed25519, Ed448 and P-521 keys. Now a caller says by ALPN that it uses BoringSSL, and only such a caller is answered with it.
 A caller cannot know the other end's key beforehand, so it turns to the JDK after a failed handshake, and back after one of the JDK's has failed. Staying with the JDK would have lost the gain just when it counts, because a dying process often accepts one last connection.
@@ -49,6 +49,18 @@ We had guessed that a node's own key decides. But Netty's engine also refuses a 
 
 A power cut usually takes the heirs too, so the lock manager of the new epoch met the highest load with cold code, after seconds of doing nothing. Letting every survivor warm up would have needed no agreement on who leads.
 That was not built, because it would take the cores of the restarting nodes wherever they share a machine.
+
+`bench measure power-cut --cores-per-node 3` then ran once on each build, on a quiet machine. Times are seconds after the kill.
+
+| | 4ba22eee | With the survivor's warm-up, b3ed8fce | Aim |
+| --- | --- | --- | --- |
+| The last node listens | 3.8 | 3.9 | |
+| Clients hear of the new epoch | 5.0 | 5.0 | |
+| Time with no commit | 5.6 | 5.3 | 4 |
+| Every device is back | 16.5 | 14.3 | 10 |
+
+**Both aims are still missed, and the cheaper handshakes did not shorten the gap.** So the guess that they fill the 1.2 s after listening was wrong, or something else has taken their place. That needs a trace on a quiet machine.
+The warm-up seems to gain 0.3 s and 2.3 s, but that is one pair of runs.
 
 ## The drill stays
 
@@ -79,6 +91,11 @@ Later profiles, of three million devices under TLS, found more.
 | A table that outgrew the stock of huge pages got small pages, for good | It gets a huge page, and takes the fault itself | 95% of the process lay in huge pages, and not 73% |
 | The source sent one part in each pass, so a busy loop gave the copy a quarter of its time | Up to four parts in a pass | Not timed alone |
 | A part was copied once more on each side than it need be | The joiner reads into one array, and the source makes one copy less | Not timed alone |
+
+### Ten million devices
+
+On a quiet machine, with nine nodes of three cores, TLS and 60,000 transactions a second, a killed follower was ready 10.5 s after its start. The aim is 8 s. That is one run of `bench measure rejoin` on 4ba22eee.
+It listened after about 2 s, began to copy 1 s later, and copied for 7.4 s. Over the whole time its loop was 52% busy, and each applier 34%. The wave's p99 was 10.4 ms.
 
 ### Fifty million devices
 

@@ -77,7 +77,18 @@ The watchers share the driver's process and its event threads, and that process 
 | Both | 4.6 | 1.4 | The listener threads |
 | Both | 24.8 | 17.3 | The whole process, with the wave's driver |
 
-Each figure is of one run, on eight crowded cores.
+Each figure is of one run, on eight crowded cores. On such cores, 1,000 watches of a whole table now took 1.05 cores of their process, and the wave's p99 went from 12.6 to 14.2 ms. With 100 it was 16.4 ms.
+
+These are single runs with nine nodes of three cores, TLS, 10,000 watches and 100,000 transactions a second, on 4ba22eee or b3ed8fce. Every watch got exactly its changes.
+
+| Measurement | Devices | Result | Aim |
+| --- | --- | --- | --- |
+| `watch-cost` | 1,000,000 | Lag p99 9 ms; 98% of the rate flat out. The host made the cores wait for 407 s in all | 100 ms; 80% |
+| `watch-kill` | 500,000 | Worst lag 22 ms. Lag p99 before the fault, 24 ms | 2 s |
+| `watch-freeze` | 500,000 | Worst lag 424 ms. Lag p99 before the fault, 23 ms | 2 s |
+
+The old build was not run beside them, so they do not show how much of the gain is from these changes. The mirrors were on seats, and not on replicas.
+In the last two runs the wave's slowest call took 1.3 and 1.8 s, while the clients connected and opened their watches. They share the driver's event threads, but the cause was not confirmed.
 
 ## What failed, and what was not built
 
