@@ -141,4 +141,15 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     await until(() => device.received.includes("queued new"));
     assert.deepEqual(device.received, ["queued new"]);
   });
+
+  test("if it is older than the adapter", { todo: "journal/bugs/aedes-lists-no-older-sessions.md" }, async () => {
+    const store = new Store();
+    const plain = await store.newBroker();
+    const port = await freePort();
+    const server = createServer((socket) => plain.handle(socket)).listen(port, "127.0.0.1");
+    await resumes({ port }, "older").finally(() => [plain, server].forEach((each) => each.close()));
+    const adapted = await startBroker("home", store);
+    await startCleanElsewhere("older");
+    assert.equal(await resumes(adapted, "older"), false);
+  });
 });
