@@ -40,6 +40,7 @@ class ManualTest {
     private static final String SECURITY = "docs/security.md";
     private static final List<String> JAVA_SOURCES = List.of(
             "testing/tools/src/test/java/io/twinlog/tools/manual/JavaSnippetsTest.java",
+            "testing/tools/src/test/java/io/twinlog/tools/manual/ClientSnippetsTest.java",
             "testing/tools/src/test/java/io/twinlog/tools/manual/RecipeBroker.java",
             "testing/tools/src/test/java/io/twinlog/tools/manual/Broker.java",
             "testing/simulation/src/test/java/io/twinlog/simulation/ManualScriptTest.java");
