@@ -5,7 +5,23 @@ They ran at about 400,000 a second flat out, but three searches for the highest 
 
 ## Result
 
-**The aim of 400,000 is missed, and 300,000 for five minutes was not run.** The searches below took turns on a slow and busy host, where 0.5.0 made at most 141,000 flat out, against its usual 200,000. They show no gain over the three above, which had another host.
+**The search ends at 306,000 to 339,000, which misses the aim of 400,000. 300,000 a second held for five minutes.**
+These searches took turns on one machine of 32 cores, with no failed call and no wrong answer. Each build ran its own load driver, so the driver's gain is not separated.
+
+| three searches each | f52f015e | f7ab8be1 |
+| --- | --- | --- |
+| The highest rate within 10 ms, thousands a second | 122, 131, 123 | 306, 339, 333 |
+| p50 at that rate, ms | 2.8, 2.7, 2.9 | 3.0, 3.6, 3.1 |
+| p99 | 9.7, 6.9, 7.3 | 6.1, 9.4, 7.1 |
+| p99.9 | 23.5, 17.1, 10.6 | 9.4, 15.8, 12.0 |
+| The worst second's p99 | 25.8, 19.2, 10.0 | 8.2, 17.1, 12.1 |
+| p99 of disk commits, which is worse | 15, 12, 12 | 28, 30, 28 |
+| Seconds that the cores waited for the host | 547, 1, 3 | 4, 4, 5 |
+
+Some step of the second new search met "too many reads are waiting for the disk", though the step that held had no refusal.
+The one run of five minutes had a p50 of 2.9 ms, a p99 of 7.0 and a slowest call of 28. A transaction cost the lock manager 7.0 µs, and a follower 2.0 to 2.1.
+
+The earlier searches below took turns on a slow and busy host, where 0.5.0 made at most 141,000 flat out, against its usual 200,000. They show no gain over the three above, which had another host.
 No answer was wrong in those that ended.
 
 | three searches each, in thousands a second | f52f015e | 87d0e959 |
