@@ -1,5 +1,7 @@
 package io.twinlog.simulation;
 
+import java.util.function.BooleanSupplier;
+import java.util.Arrays;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
@@ -112,6 +114,15 @@ class DivergenceTest extends TamperedCluster {
 
     private void expectRebuildAfter(Consumer<SimulatedNode> missedVerdict, String how) {
         SimulatedNode victim = follower();
+        BooleanSupplier isRight = missAVerdict(victim, missedVerdict, how);
+        cluster.runFor(2 * SECOND);
+        cluster.awaitReady(cluster.nodes());
+        assertThat(isRight.getAsBoolean()).as("the row is right").isTrue();
+        assertThat(victim.tableDisk().kept()).hasSize(1);
+    }
+
+    /** Returns a check of the row that was made wrong. */
+    private BooleanSupplier missAVerdict(SimulatedNode victim, Consumer<SimulatedNode> missedVerdict, String how) {
         SimulatedNode leader = cluster.awaitLeader();
         Map.Entry<byte[], byte[]> row = lastDiskRow(victim, table(DISK).id());
         byte[] right = row.getValue();
@@ -124,10 +135,7 @@ class DivergenceTest extends TamperedCluster {
         if (killed != victim) {
             victim.resume();
         }
-        cluster.runFor(2 * SECOND);
-        cluster.awaitReady(cluster.nodes());
-        assertThat(victim.tableDisk().rows().get(row.getKey())).isEqualTo(right);
-        assertThat(victim.tableDisk().kept()).hasSize(1);
+        return () -> Arrays.equals(victim.tableDisk().rows().get(row.getKey()), right);
     }
 
     @ParameterizedTest
@@ -137,6 +145,24 @@ class DivergenceTest extends TamperedCluster {
         startWith(settings -> settings.withHighestLevel(FeatureLevel.LOWEST_LIVE));
         Consumer<SimulatedNode> pause = SimulatedNode::pause;
         expectRebuildAfter(pause.andThen(this::outvoteAsRelease05), how);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"it is killed", "the lock manager is killed"})
+    void belowLevel5AMissedVerdictOfThisReleaseIsRememberedToo(String how) {
+        cluster.close();
+        startWith(settings -> settings.withHighestLevel(FeatureLevel.LOWEST_LIVE));
+        SimulatedNode victim = follower();
+        BooleanSupplier isRight = missAVerdict(victim, this::pauseBeforeItsVerdict, how);
+
+        // At this level it takes a second comparison.
+        cluster.await("the right row", () -> {
+            assertThat(isRight.getAsBoolean() || !victim.ready() || status(victim).waitingFor().contains("withholds table " + DISK))
+                    .as("the wrong row is withheld").isTrue();
+            return isRight.getAsBoolean();
+        });
+        cluster.await("the table is served", () -> victim.ready() && status(victim).waitingFor().isEmpty());
+        assertThat(victim.tableDisk().kept()).hasSize(1);
     }
 
     @Test
@@ -266,7 +292,7 @@ class DivergenceTest extends TamperedCluster {
         wrong.getLast().tableDisk().tamper(lastDiskRow(wrong.getLast(), index).getKey(), null);
 
         VerifyReport report = cluster.verify();
-        assertThat(cluster.world().runUntil(() -> wrong.stream().noneMatch(SimulatedNode::ready), 3 * SECOND))
+        assertThat(cluster.world().runUntil(() -> wrong.stream().noneMatch(SimulatedNode::ready), 20 * SECOND))
                 .as("both are out at once")
                 .isFalse();
 
@@ -276,6 +302,8 @@ class DivergenceTest extends TamperedCluster {
                 .hasSize(2)
                 .filteredOn(node -> node.detail().contains("is not rebuilt"))
                 .hasSize(1);
+        assertThat(wrong).allMatch(node -> status(node).divergences() == 1);
+        assertThat(cluster.verify().outcome()).isEqualTo(Outcome.SAME);
     }
 
     @Test
