@@ -8,5 +8,16 @@
 
 **Test.** `DivergenceTest.disksAreGivenUpOneAtATimeIfThoseThatAreRightAreNoMajority` failed without the fix, by the chance of its timing. A script that aimed at the window passed either way, and was not kept.
 
-**Suspected, and not reproduced.** A seat's status says `voter` while the joint configuration is still uncommitted, and `MarkWriter.record` waits for no disk commit if the disputes are unchanged. Together these could let a second wrong seat give up a disk that the outgoing majority needs, and stall the disk log.
-48 variants of the test with slow disks did not show it. Counting only settled voters would probably close the gap.
+## A new disk counted while its vote still needed the old majority
+
+**How it showed.** In the simulator, one seat of three got a new disk while another took 700 ms for each flush. `mayLoseOne` became true, the slow node was switched off, and the disk log had no leader until it came back.
+A planned stop did the same by itself. No data was lost. The gap had been suspected from reading the code, but 48 variants of the test above had not shown it.
+
+**Cause.** A seat was a `voter` as soon as its log held the joint configuration. The outgoing half of that still names the seat's old disk, so it needs both other seats.
+A planned stop did not ask for a vote in the disk log at all, only for a confirmed disk, and a new disk is confirmed at once.
+
+**Fix.** A disk counts only if no half of its configuration has another disk for its seat (`DiskReport.votesFor`). The status, `mayLoseOne`, `mayLoseRack`, planned stops and the choice of seats to rebuild all go by that.
+
+**Cost.** A new disk shows as a `learner` for one more commit.
+
+**Tests.** `StatusTest.aNewDiskIsNoSpareWhileItsVoteNeedsTheOldMajority` failed in one case of three without the fix, and `PlannedStopTest.aStopWaitsUntilANewDiskHasItsVote` in two of five.

@@ -1,5 +1,6 @@
 package io.twinlog.cluster.messages;
 
+import io.twinlog.raft.Member;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.raft.Configuration;
@@ -25,6 +26,13 @@ public record DiskReport(
 
     public static DiskReport withoutDisk(List<Sighting> sightings) {
         return new DiskReport(0, 0, Boots.NONE, Position.START, Configuration.UNKNOWN, 0, 0, sightings);
+    }
+
+    /** While the voters change, a seat's new disk is no help if the outgoing voters still have its old one. */
+    public boolean votesFor(String seat) {
+        Member disk = new Member(seat, diskId);
+        return configuration.voters().contains(disk)
+                && configuration.outgoing().stream().allMatch(old -> old.equals(disk) || !old.seat().equals(seat));
     }
 
     void write(ByteSink out) {

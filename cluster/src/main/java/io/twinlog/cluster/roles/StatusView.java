@@ -307,10 +307,7 @@ final class StatusView {
         if (!standing.diskHealthy()) {
             return Role.STALLED;
         }
-        Configuration voters = report.disk().configuration();
-        return role(
-                standing.leadsDisk(),
-                voters.voters().contains(new Member(seat, report.disk().diskId())));
+        return role(standing.leadsDisk(), report.disk().votesFor(seat));
     }
 
     private Role memoryRole(NodeState standing) {

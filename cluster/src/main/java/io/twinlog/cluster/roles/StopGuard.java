@@ -98,6 +98,7 @@ final class StopGuard {
     /** Only a majority of confirmed disks can vouch for this node's when it is back. */
     private static boolean counts(Peer peer) {
         return holdsTables(peer)
+                && peer.report().disk().votesFor(peer.seat)
                 && peer.report().vouching().confirmed()
                 && !peer.report().vouching().damaged();
     }

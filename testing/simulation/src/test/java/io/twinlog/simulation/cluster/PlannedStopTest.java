@@ -1,5 +1,6 @@
 package io.twinlog.simulation.cluster;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -131,6 +132,27 @@ class PlannedStopTest {
         all.nodes.getFirst().kill();
         all.nodes.subList(1, 3).forEach(node -> stop(all, node));
         awaitStopped(all, all.nodes, 5 * SECOND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,700", "20,20", "200,0", "700,0", "200,700"})
+    void aStopWaitsUntilANewDiskHasItsVote(long newFlushMillis, long flushMillis) {
+        ToyCluster all = ToyCluster.running(1, 3);
+        List<ToyNode> staying = List.of(all.leader(), all.followers().getFirst());
+        ToyNode leaving = all.followers().getLast();
+        all.quiet = true;
+        staying.getLast().kill();
+        staying.getLast().wipe();
+        all.world.runFor(3 * SECOND);
+        staying.getLast().logDisk.setSlowness(newFlushMillis * MILLISECOND);
+        leaving.logDisk.setSlowness(flushMillis * MILLISECOND);
+
+        stop(all, leaving);
+        staying.getLast().start();
+        awaitStopped(all, List.of(leaving), 30 * SECOND);
+
+        all.quiet = false;
+        all.expectAgreement(staying);
     }
 
     @Test

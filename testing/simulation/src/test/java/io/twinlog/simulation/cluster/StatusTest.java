@@ -1,5 +1,6 @@
 package io.twinlog.simulation.cluster;
 
+import java.util.List;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -60,5 +61,27 @@ class StatusTest {
             all.world.runFor(MILLISECOND / 20);
         }
         assertThat(seen(restarted, restarted).memory()).isIn(Role.VOTER, Role.LEADER);
+    }
+
+    /** The change of voters needs the slow disk, since the seat's old disk is gone. */
+    @ParameterizedTest
+    @ValueSource(longs = {20, 200, 700})
+    void aNewDiskIsNoSpareWhileItsVoteNeedsTheOldMajority(long flushMillis) {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode leader = all.leader();
+        ToyNode rebuilt = all.followers().getFirst();
+        ToyNode slow = all.followers().getLast();
+        all.quiet = true;
+        rebuilt.kill();
+        rebuilt.wipe();
+        all.world.runFor(3 * SECOND);
+        slow.logDisk.setSlowness(flushMillis * MILLISECOND);
+
+        rebuilt.start();
+        assertThat(all.world.runUntil(() -> leader.cluster.status().mayLoseOne(), 30 * SECOND)).isTrue();
+        slow.cutPower();
+
+        all.quiet = false;
+        all.expectAgreement(List.of(leader, rebuilt));
     }
 }
