@@ -1,9 +1,9 @@
 package io.twinlog.cluster.messages;
 
-import io.twinlog.raft.Member;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Member;
 import io.twinlog.raft.Position;
 import java.util.List;
 
@@ -32,7 +32,8 @@ public record DiskReport(
     public boolean votesFor(String seat) {
         Member disk = new Member(seat, diskId);
         return configuration.voters().contains(disk)
-                && configuration.outgoing().stream().allMatch(old -> old.equals(disk) || !old.seat().equals(seat));
+                && configuration.outgoing().stream()
+                        .allMatch(old -> old.equals(disk) || !old.seat().equals(seat));
     }
 
     void write(ByteSink out) {

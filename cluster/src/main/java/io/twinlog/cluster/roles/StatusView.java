@@ -17,8 +17,6 @@ import io.twinlog.cluster.messages.ClusterConfig;
 import io.twinlog.cluster.messages.DiskPhase;
 import io.twinlog.cluster.messages.NodeReport;
 import io.twinlog.cluster.messages.NodeState;
-import io.twinlog.raft.Configuration;
-import io.twinlog.raft.Member;
 import io.twinlog.raft.RaftLog;
 import java.util.ArrayList;
 import java.util.List;

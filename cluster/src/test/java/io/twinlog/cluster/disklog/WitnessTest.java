@@ -58,7 +58,10 @@ class WitnessTest {
         witness = new Witness(context, peers);
         witness.open(stored);
         hearProcess(2);
-        assertThat(witness.verdicts()).as("the verdicts after both restarts").extracting(Sighting::disk).containsExactly(OUTVOTED);
+        assertThat(witness.verdicts())
+                .as("the verdicts after both restarts")
+                .extracting(Sighting::disk)
+                .containsExactly(OUTVOTED);
     }
 
     /** It does nothing, and any time that it tells is zero. */

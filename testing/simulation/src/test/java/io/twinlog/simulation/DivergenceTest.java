@@ -1,7 +1,5 @@
 package io.twinlog.simulation;
 
-import java.util.function.BooleanSupplier;
-import java.util.Arrays;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
@@ -19,9 +17,11 @@ import io.twinlog.protocol.Version;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.world.Disk;
 import io.twinlog.transactions.state.DiskState;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,11 +157,16 @@ class DivergenceTest extends TamperedCluster {
 
         // At this level it takes a second comparison.
         cluster.await("the right row", () -> {
-            assertThat(isRight.getAsBoolean() || !victim.ready() || status(victim).waitingFor().contains("withholds table " + DISK))
-                    .as("the wrong row is withheld").isTrue();
+            assertThat(isRight.getAsBoolean()
+                            || !victim.ready()
+                            || status(victim).waitingFor().contains("withholds table " + DISK))
+                    .as("the wrong row is withheld")
+                    .isTrue();
             return isRight.getAsBoolean();
         });
-        cluster.await("the table is served", () -> victim.ready() && status(victim).waitingFor().isEmpty());
+        cluster.await(
+                "the table is served",
+                () -> victim.ready() && status(victim).waitingFor().isEmpty());
         assertThat(victim.tableDisk().kept()).hasSize(1);
     }
 

@@ -1,12 +1,12 @@
 package io.twinlog.simulation.cluster;
 
-import java.util.List;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.cluster.ClusterStatus.Role;
 import io.twinlog.cluster.ClusterStatus.SeatStatus;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,7 +78,8 @@ class StatusTest {
         slow.logDisk.setSlowness(flushMillis * MILLISECOND);
 
         rebuilt.start();
-        assertThat(all.world.runUntil(() -> leader.cluster.status().mayLoseOne(), 30 * SECOND)).isTrue();
+        assertThat(all.world.runUntil(() -> leader.cluster.status().mayLoseOne(), 30 * SECOND))
+                .isTrue();
         slow.cutPower();
 
         all.quiet = false;
