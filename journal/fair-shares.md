@@ -113,6 +113,6 @@ Each was switched off in turn. Credit counts the calls that the node takes, and 
 
 Having the node take no more of a session's calls after a refusal, until one had been served, gave 0.68 in `cold-storm`. That is within the noise, so it was not kept.
 
-**Still missed.** Cold reads keep two thirds of their peak on crowded cores. Scans on any node keep 0.83 in seed 5 of `CollapseTest`, where the peak uses all three nodes. The guess was that a follower stands idle while clients avoid it. It was wrong: all three stay busy.
+**Still missed.** Cold reads keep two thirds of their peak on crowded cores. Scans on any node kept 0.83 in one seed of `CollapseTest`. The guess was that a follower stands idle while clients avoid it. It was wrong: all three were [busy refusing reads](bugs/refusing-reads-takes-a-nodes-time.md), which is fixed.
 
 On 11f9ce58 and a few later commits, 5,000 plain clients and three nodes shared four cores with other work. After one kill all were well in 3.5 s, the slowest call took 2.3 s, and no lease ended.

@@ -43,6 +43,7 @@ final class Connection implements Link.Listener {
 
     long attachSentAt;
     long attachAllowedAt;
+    final ReadWindow readWindow = new ReadWindow();
     int localCalls;
     int watches;
     long lastUsed;
@@ -233,7 +234,11 @@ final class Connection implements Link.Listener {
 
     /** How long the node has owed an answer, beyond what its distance explains. */
     long silence(long now) {
-        return pingUnanswered ? now - lastPinged - (leastRoundTrip == Timing.NEVER ? 0 : leastRoundTrip) : 0;
+        return pingUnanswered ? lessDistance(now - lastPinged) : 0;
+    }
+
+    long lessDistance(long roundTrip) {
+        return roundTrip - (leastRoundTrip == Timing.NEVER ? 0 : leastRoundTrip);
     }
 
     /** Whether a new connection would do better. */

@@ -74,11 +74,16 @@ final class LocalCalls {
             call.connection = connection;
             call.sentUnder = catalog.newest();
             call.sentAt = now;
-            call.sendOn(connection, canMove(call) ? Math.min(call.runBy(), now + Timing.READ_PATIENCE) : call.runBy());
+            call.answeredBefore = connection.readWindow.answered();
+            call.sendOn(connection, now + patienceOf(call));
             inFlight.add(call);
             connection.localCalls++;
             connection.lastUsed = now;
         }
+    }
+
+    private static long patienceOf(Call sent) {
+        return Math.min(sent.runBy() - sent.sentAt, canMove(sent) ? Timing.READ_PATIENCE : Timing.NEVER);
     }
 
     private @Nullable Connection sharedReader(long now) {
@@ -98,7 +103,7 @@ final class LocalCalls {
         Connection best = (call.command instanceof Command.Read read && read.stale()) || call.asksLateNames()
                 ? nodes.staleReader(now, call.tried)
                 : nodes.reader(now, call.tried);
-        return call.prefersFollower && best != null && best == locator.manager()
+        return best != null && best == locator.manager() && (call.prefersFollower || session.hasReadsQueued())
                 ? nodes.readerBesides(best, now)
                 : best;
     }
@@ -141,6 +146,8 @@ final class LocalCalls {
     boolean onDone(Reply.Done done) {
         Call sent = settle(done.sequence());
         if (sent != null) {
+            Connection from = connectionOf(sent);
+            from.readWindow.onAnswered(from.lessDistance(timing.recent() - sent.sentAt), patienceOf(sent));
             if (sent.prefersFollower) {
                 avoidIfFarBehind(connectionOf(sent).node, new Version(done.epoch(), done.position()));
             }
@@ -177,7 +184,9 @@ final class LocalCalls {
             goElsewhere(sent, failed);
         } else if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.TIMED_OUT) {
             connectionOf(sent).doubtClock();
-            connectionOf(sent).node.avoidForReadsUntil = timing.now() + Timing.AVOID_READER;
+            if (code == ErrorCode.UNAVAILABLE || !connectionOf(sent).readWindow.onLate(sent.answeredBefore)) {
+                connectionOf(sent).node.avoidForReadsUntil = timing.now() + Timing.AVOID_READER;
+            }
             goElsewhere(sent, failed);
         } else {
             onRefused.accept(sent, failed);

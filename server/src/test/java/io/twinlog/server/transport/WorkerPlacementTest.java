@@ -44,6 +44,7 @@ class WorkerPlacementTest {
         assertThat(run(5, 0.6)).isOne();
     }
 
+    /** No sooner, or a collection would pass for a wave. Until then, idle threads {@link WorkStealingTest steal} its calls. */
     @Test
     void aWaveGetsEveryThreadAtOnceAndKeepsThoseThatItNeeds() {
         assertThat(run(20, 2.2)).isEqualTo(9);

@@ -35,6 +35,8 @@ class CollapseTest extends EngineScenario {
         COLD_READS,
         SCANS,
         READS,
+        /** The peak of these uses every node. */
+        SPREAD_READS,
         TRANSACTIONS
     }
 
@@ -84,6 +86,8 @@ class CollapseTest extends EngineScenario {
         "SCANS,4000",
         "READS,300",
         "READS,4000",
+        "SPREAD_READS,300",
+        "SPREAD_READS,4000",
         "TRANSACTIONS,300",
         "TRANSACTIONS,4000"
     })
@@ -95,11 +99,13 @@ class CollapseTest extends EngineScenario {
                     .forEach(node -> node.tableDisk().setSlowness(kind == Kind.COLD_READS ? 40 * MILLISECOND : 0));
         }
         load(1000, (steps, number) -> steps.put(MEMORY, row(numbered(number), 0)));
-        clients = many(6, _ -> cluster.connect().withTimeout(Duration.ofMillis(timeoutMs)));
+        clients = many(6, number -> connect(number).withTimeout(Duration.ofMillis(timeoutMs)));
         long copies = cluster.world().trace().count(Coverage.MEMORY_COPY_BEGUN);
         cluster.nodes()
                 .forEach(node -> node.setNanosPerRow(
-                        kind == Kind.SCANS || kind == Kind.READS ? MICROSECOND / 2 : 4 * MICROSECOND));
+                        kind == Kind.SCANS || kind == Kind.READS || kind == Kind.SPREAD_READS
+                                ? MICROSECOND / 2
+                                : 4 * MICROSECOND));
         double peak = peakPerSecond();
 
         offer(10 * peak, 1);
@@ -136,6 +142,12 @@ class CollapseTest extends EngineScenario {
                             new Arguments().add(numbered(200 * round + call)).add(new byte[2000]))));
         })));
         assertThat(await(db.reads().countAsync(Scan.of(DISK)))).isEqualTo(16_000);
+    }
+
+    private Twinlog connect(int number) {
+        String address =
+                cluster.nodes().get(number % cluster.nodes().size()).seat().address();
+        return cluster.connect(options -> kind == Kind.SPREAD_READS ? options.readFrom(List.of(address)) : options);
     }
 
     private double peakPerSecond() {
@@ -178,7 +190,7 @@ class CollapseTest extends EngineScenario {
             case BULK_DISK_WRITES -> client.runAsync(bulkWrite, Arguments.of(key));
             case COLD_READS -> client.runAsync(coldRead, Arguments.of(key));
             case SCANS -> client.runAsync(scan, Arguments.none());
-            case READS -> client.reads().runAsync(scan, Arguments.none());
+            case READS, SPREAD_READS -> client.reads().runAsync(scan, Arguments.none());
             case TRANSACTIONS ->
                 client.transactAsync(tx -> tx.getAsync(MEMORY, id(key)).thenApply(_ -> tx.put(MEMORY, row(key, 1))));
         };
