@@ -136,7 +136,7 @@ public final class RestoreCommand implements Callable<Integer> {
             try {
                 var _ = fill(folder, source);
                 try (RestoredTables tables = new RestoredTables(folder)) {
-                    return restore.copy(tables, name);
+                    return restore.copy(tables, name, source.expiryMillis());
                 }
             } finally {
                 tidy(restore, folder);

@@ -43,8 +43,12 @@ public final class TableRestore implements AutoCloseable {
         }
     }
 
-    /** Returns the number of rows. */
-    public long copy(RestoredTables backup, String name) throws IOException {
+    /**
+     * Returns the number of rows.
+     *
+     * @param pointMillis the restored point by the clock that expires rows, or zero
+     */
+    public long copy(RestoredTables backup, String name, long pointMillis) throws IOException {
         StoredState state = backup.state();
         Table old = state.schema()
                 .find(name)
@@ -52,7 +56,8 @@ public final class TableRestore implements AutoCloseable {
                 .orElseThrow(() -> ErrorCode.NO_SUCH_TABLE.failure(
                         "at that point the backup has no disk table " + Failure.quote(name)));
         Table made = createLike(old);
-        long expiryMillis = state.expiryMillis().orElseGet(() -> System.currentTimeMillis() + old.clockLeadMillis());
+        long expiryMillis = Math.max(
+                pointMillis, state.expiryMillis().orElseGet(() -> System.currentTimeMillis() + old.clockLeadMillis()));
         RowLoader loader = new RowLoader(db, made, Step.RowOperation.PUT);
         try (Progress _ = new Progress(() -> Words.count(loader.loaded(), "row") + " restored")) {
             backup.forEachRow(

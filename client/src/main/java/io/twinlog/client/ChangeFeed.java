@@ -1,7 +1,6 @@
 package io.twinlog.client;
 
 import io.twinlog.client.internal.Timing;
-import io.twinlog.protocol.ChangePage;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.wire.Wire;
@@ -65,6 +64,7 @@ final class ChangeFeed implements Watch.Source {
         }
         reader.through = now;
         return reader.readPage(now).thenApply(empty -> {
+            reader.noteNode(empty.seen());
             reader.through = after == null ? now : after;
             followingUntil = calls.timing().now() + LONGEST_SILENCE;
             return reader.through;
@@ -74,31 +74,27 @@ final class ChangeFeed implements Watch.Source {
     void poll() {
         long askedAt = calls.timing().now();
         if (!stopped) {
-            whenDone(new Reads(calls, false).versionAsync(), until -> readThrough(until, askedAt));
+            // A version below the reader's is of another history, and its page is a gap.
+            whenDone(
+                    new Reads(calls, false).versionAsync(),
+                    until -> goOn(!reader.through.equals(until), until, askedAt));
         }
     }
 
-    private void readThrough(Version until, long askedAt) {
-        if (reader.through.compareTo(until) >= 0) {
+    private void goOn(boolean hasMore, Version until, long askedAt) {
+        if (!hasMore) {
             failures = 0;
             followingUntil = askedAt + LONGEST_SILENCE;
             calls.driver()
                     .scheduleBeyondClose(
                             Math.max(0, askedAt + PERIOD - calls.timing().now()), this::poll);
         } else if (!stopped) {
-            whenDone(reader.readPage(until), page -> deliver(page, () -> readThrough(until, askedAt)));
-        }
-    }
-
-    private void deliver(ChangePage page, Runnable then) {
-        if (page.isGap()) {
-            reader.skipTo(page.through());
-            then.run();
-        } else {
-            awaitsListener = true;
-            reader.deliver(page, () -> {
-                awaitsListener = false;
-                then.run();
+            whenDone(reader.readPage(until), page -> {
+                reader.deliver(page, () -> {
+                    awaitsListener = false;
+                    goOn(reader.through.compareTo(until) < 0, until, askedAt);
+                });
+                awaitsListener = true;
             });
         }
     }

@@ -3,6 +3,7 @@ package io.twinlog.client;
 import io.twinlog.client.internal.ColumnNames;
 import io.twinlog.protocol.ChangePage;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
@@ -36,6 +37,9 @@ final class ChangeReader {
     /** The listener may have had changes up to this version whose disk indexes are not known, as from an earlier watch. */
     private Version heardThrough = Version.ZERO;
 
+    /** The listener's rows may depend on the commits up to here, so it gets a gap if they have gone. */
+    private HistoryPosition seen = HistoryPosition.UNKNOWN;
+
     ChangeReader(Calls calls, List<String> tables, List<Value> prefix, Mailbox mailbox, Consumer<WatchEvent> listener) {
         this.calls = calls.inEpoch(0).onAnyNode().regardless();
         this.tables = tables;
@@ -48,18 +52,41 @@ final class ChangeReader {
     void notePublished(Version version, long diskIndex) {
         lastDiskIndex = diskIndex;
         heardThrough = diskIndex == 0 ? version : Version.ZERO;
+        if (diskIndex > seen.diskIndex()) {
+            seen = new HistoryPosition(seen.history(), diskIndex);
+        }
+    }
+
+    /** A node of another history with the same epoch does not count. */
+    void noteNode(HistoryPosition published) {
+        boolean isFurther = published.history().equals(seen.history()) && published.diskIndex() > seen.diskIndex();
+        if (published.history().epoch() == through.epoch()
+                && (isFurther || seen.history().epoch() != through.epoch())) {
+            seen = published;
+        }
+    }
+
+    /** The listener has been told to forget what it knew before this version. */
+    void restartAt(Version start) {
+        through = start;
+        seen = HistoryPosition.UNKNOWN;
+        notePublished(start, 0);
     }
 
     /** It is a gap if a reset has moved changes that the listener may or may not have had. */
     CompletableFuture<ChangePage> readPage(Version until) {
-        return read(through, until)
-                .thenCompose(page -> mayRepeat(page)
-                        ? movedCommitsAreUnheard().thenApply(unheard -> unheard ? page : ChangePage.gapThrough(until))
-                        : CompletableFuture.completedFuture(page));
+        return calls.call(new Command.ReadChanges(tables, prefix, through, until, seen))
+                .thenApply(result -> {
+                    ChangePage page = ChangePageCodec.decode(result.encoded());
+                    return mayRepeat(page) ? ChangePage.gapThrough(page.through(), page.seen()) : page;
+                });
     }
 
     private boolean mayRepeat(ChangePage page) {
-        if (heardThrough.position() == 0 || heardThrough.position() >= Version.END_OF_EPOCH) {
+        if (page.isGap()
+                || page.epoch() != heardThrough.epoch()
+                || heardThrough.position() <= page.sureThrough()
+                || heardThrough.position() >= Version.END_OF_EPOCH) {
             return false;
         }
         return isMovedIn(heardThrough.epoch(), page.through())
@@ -73,20 +100,22 @@ final class ChangeReader {
         return version.epoch() == epoch && version.position() >= Version.END_OF_EPOCH;
     }
 
-    /** Commits settle in order, so one that has kept a version of {@link #heardThrough} or later precedes all that moved. */
-    private CompletableFuture<Boolean> movedCommitsAreUnheard() {
-        long epoch = heardThrough.epoch();
-        return read(new Version(epoch, heardThrough.position() - 1), new Version(epoch, Version.END_OF_EPOCH - 1))
-                .thenApply(kept -> kept.isGap() || kept.epoch() != 0);
-    }
-
-    private CompletableFuture<ChangePage> read(Version after, Version until) {
-        return calls.call(new Command.ReadChanges(tables, prefix, after, until))
-                .thenApply(result -> ChangePageCodec.decode(result.encoded()));
-    }
-
-    /** Sends a page that is no gap to the listener, and goes on, on the event thread, once that has dealt with it. */
+    /** Sends a page to the listener, and goes on, on the event thread, once that has dealt with it. */
     void deliver(ChangePage page, Runnable then) {
+        take(page);
+        mailbox.execute(() -> calls.driver().execute(then));
+    }
+
+    void take(ChangePage page) {
+        if (page.isGap()) {
+            skipTo(page.through());
+        } else {
+            tellChanges(page);
+        }
+        seen = page.seen();
+    }
+
+    private void tellChanges(ChangePage page) {
         List<WatchEvent.Change> changes = changesOf(page);
         if (!changes.isEmpty()) {
             enter(page.epoch());
@@ -105,7 +134,6 @@ final class ChangeReader {
             }
             tell(new WatchEvent.Changes(new ArrayList<>(), through));
         }
-        mailbox.execute(() -> calls.driver().execute(then));
     }
 
     private List<WatchEvent.Change> changesOf(ChangePage page) {

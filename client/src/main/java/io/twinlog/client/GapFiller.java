@@ -5,6 +5,7 @@ import io.twinlog.client.internal.Subscription;
 import io.twinlog.client.internal.Timing;
 import io.twinlog.protocol.ChangePage;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
@@ -57,17 +58,46 @@ final class GapFiller implements Subscription.Listener {
     }
 
     @Override
+    public void onAccepted(HistoryPosition published) {
+        inTurn(() -> reader.noteNode(published));
+    }
+
+    @Override
     public void onChanges(Reply.Changes batch, Schema names, Decoding shared, Runnable finished) {
-        inTurn(() -> {
-            next.onChanges(batch, names, shared, finished);
-            reader.through = batch.through();
-            if (!batch.changes().isEmpty()) {
-                Reply.Change last = batch.changes().get(batch.changes().size() - 1);
-                reader.notePublished(new Version(batch.through().epoch(), last.position()), last.diskIndex());
+        if (!isFilling()) {
+            pass(batch, names, shared, finished);
+            return;
+        }
+        held.add(() -> {
+            try {
+                pass(batch, names, shared, finished);
+            } catch (RuntimeException | OutOfMemoryError error) {
+                // The subscription has moved on, and will not bring the batch again.
+                Calls.report(error);
+                skipTo(batch.through());
+                finished.run();
             }
-            spared = false;
-            skipped = false;
         });
+    }
+
+    private void pass(Reply.Changes batch, Schema names, Decoding shared, Runnable finished) {
+        if (isPassed(batch.through())) {
+            finished.run();
+            return;
+        }
+        next.onChanges(batch, names, shared, finished);
+        reader.through = batch.through();
+        if (!batch.changes().isEmpty()) {
+            Reply.Change last = batch.changes().get(batch.changes().size() - 1);
+            reader.notePublished(new Version(batch.through().epoch(), last.position()), last.diskIndex());
+        }
+        spared = false;
+        skipped = false;
+    }
+
+    /** If a reset comes while a gap is being filled, the change log gives the rest of the epoch too. */
+    private boolean isPassed(Version version) {
+        return version.compareTo(reader.through) < 0;
     }
 
     @Override
@@ -81,8 +111,7 @@ final class GapFiller implements Subscription.Listener {
                 if (isInChangeLog() && (epoch > 0 || start.epoch() > 1)) {
                     next.onGap(start);
                 }
-                reader.notePublished(start, 0);
-                reader.through = start;
+                reader.restartAt(start);
                 next.onReset(start);
             }
         });
@@ -92,7 +121,9 @@ final class GapFiller implements Subscription.Listener {
     public void onGap(Version resumesAfter) {
         inTurn(() -> {
             boolean restatesLoss = skipped && resumesAfter.equals(reader.through);
-            if (isInChangeLog() && !restatesLoss) {
+            if (isPassed(resumesAfter)) {
+                spared = true;
+            } else if (isInChangeLog() && !restatesLoss) {
                 fill(resumesAfter);
             } else {
                 skipTo(resumesAfter);
@@ -105,8 +136,7 @@ final class GapFiller implements Subscription.Listener {
         ended = true;
         Version until = fillingUntil;
         if (until != null) {
-            skipTo(until);
-            release();
+            giveUp(until);
         }
         if (spared && why.code() == ErrorCode.NO_SUCH_TABLE) {
             // The subscription takes that loss to cover the table's last changes.
@@ -150,19 +180,32 @@ final class GapFiller implements Subscription.Listener {
     }
 
     private void readPage(Version until) {
-        if (!ended) {
-            var unused = reader.readPage(until).whenComplete((page, error) -> {
-                if (!ended) {
-                    onAnswer(until, page, error);
-                }
-            });
+        orSkipTo(until, () -> {
+            var unused = reader.readPage(until)
+                    .whenComplete((page, error) -> orSkipTo(until, () -> onAnswer(until, page, error)));
+        });
+    }
+
+    /** Takes a step of the filling. Nobody would take the next if it threw, as on a full heap, so then the gap stays. */
+    private void orSkipTo(Version until, Runnable step) {
+        try {
+            if (!ended) {
+                step.run();
+            }
+        } catch (RuntimeException | OutOfMemoryError error) {
+            Calls.report(error);
+            giveUp(until);
         }
     }
 
     private void onAnswer(Version until, ChangePage page, @Nullable Throwable error) {
         Timing timing = reader.calls.timing();
-        if (error == null && !page.isGap()) {
-            reader.deliver(page, () -> onDelivered(until));
+        if (error == null && page.isGap()) {
+            reader.take(page);
+            onDelivered(until, true);
+            return;
+        } else if (error == null) {
+            reader.deliver(page, () -> orSkipTo(until, () -> onDelivered(until, false)));
             return;
         } else if (!hasNode.getAsBoolean()) {
             giveUpAt = timing.now() + PATIENCE;
@@ -170,18 +213,22 @@ final class GapFiller implements Subscription.Listener {
         if (error != null && ChangeFeed.isPassing(error) && timing.now() < giveUpAt) {
             reader.calls.driver().schedule(timing.backoff(failures++), () -> readPage(until));
         } else {
-            skipTo(until);
-            release();
+            giveUp(until);
         }
     }
 
-    private void onDelivered(Version until) {
+    private void giveUp(Version until) {
+        skipTo(isPassed(until) ? reader.through : until);
+        release();
+    }
+
+    private void onDelivered(Version until, boolean wasGap) {
         noteProgress();
         if (reader.through.compareTo(until) < 0) {
             readPage(until);
         } else {
-            spared = true;
-            skipped = false;
+            spared = !wasGap;
+            skipped = wasGap;
             release();
         }
     }

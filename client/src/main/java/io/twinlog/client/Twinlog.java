@@ -3,6 +3,7 @@ package io.twinlog.client;
 import io.twinlog.client.internal.ClientCore;
 import io.twinlog.client.socket.Addresses;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
@@ -207,7 +208,7 @@ public final class Twinlog implements AutoCloseable {
 
     /** For {@code twinlog backup --follow}: the first disk commits after one version and up to another, in its own format. */
     public CompletableFuture<byte[]> readChangeLogAsync(Version after, Version until) {
-        return calls.call(new Command.ReadChanges(List.of(), List.of(), after, until))
+        return calls.call(new Command.ReadChanges(List.of(), List.of(), after, until, HistoryPosition.UNKNOWN))
                 .thenApply(Result::encoded);
     }
 

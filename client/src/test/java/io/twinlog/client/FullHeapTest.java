@@ -4,16 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ChangePage;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Results;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.ChangePageCodec;
+import io.twinlog.protocol.wire.Wire;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,14 +38,11 @@ class FullHeapTest extends ScriptedTest {
         Thread.currentThread().setUncaughtExceptionHandler(null);
     }
 
-    @Test
-    void anEventThatNoThreadCouldBeMadeForRunsBeforeTheNext() {
-        List<String> ran = new ArrayList<>();
-        Mailbox mailbox = new Mailbox(cluster);
+    private void whenOffloading(Predicate<Runnable> instead) {
         cluster.blockedListeners = new AbstractList<>() {
             @Override
             public boolean add(Runnable task) {
-                throw new OutOfMemoryError("no thread");
+                return instead.test(task);
             }
 
             @Override
@@ -50,12 +55,48 @@ class FullHeapTest extends ScriptedTest {
                 return 0;
             }
         };
+    }
+
+    @Test
+    void anEventThatNoThreadCouldBeMadeForRunsBeforeTheNext() {
+        List<String> ran = new ArrayList<>();
+        Mailbox mailbox = new Mailbox(cluster);
+        whenOffloading(task -> {
+            throw new OutOfMemoryError("no thread");
+        });
         var unused = catchThrowable(() -> mailbox.execute(() -> ran.add("first")));
         cluster.blockedListeners = null;
         mailbox.execute(() -> ran.add("second"));
         cluster.pass(1);
 
         assertThat(ran).containsExactly("first", "second");
+    }
+
+    @Test
+    void aWatchThatFailsWhileItFillsAGapReportsTheGapAndGoesOn() {
+        cluster.version = Wire.RELEASE_0_6_VERSION;
+        List<WatchEvent> events = new ArrayList<>();
+        var unused = cluster.connect().watchAsync("disk", List.of(), null, events::add);
+        ScriptedCluster.Received first = cluster.nextCall();
+        first.done(10);
+        Version start = new Version(2, 0);
+        first.link().reply(new Reply.WatchEnded(first.call().sequence(), Reply.WatchEnd.RESET, start));
+        Map<Boolean, ScriptedCluster.Received> byIsWatch = Stream.of(cluster.nextCall(), cluster.nextCall())
+                .collect(Collectors.toMap(call -> call.command() instanceof Command.Watch, call -> call));
+
+        whenOffloading(task -> {
+            cluster.blockedListeners = null;
+            cluster.execute(task);
+            throw new IllegalStateException("where a full heap would throw");
+        });
+        ChangePage page = new ChangePage(false, start, 0, 0, HistoryPosition.UNKNOWN, List.of());
+        byIsWatch.get(false).done(2, 0, ChangePageCodec.encode(page));
+        ScriptedCluster.Received second = byIsWatch.get(true);
+        second.done(2, 0, new byte[0]);
+        second.link().reply(new Reply.Changes(second.call().sequence(), DISK.id(), List.of(), new Version(2, 7)));
+        cluster.pass(10);
+
+        assertThat(events).endsWith(new WatchEvent.Gap(start), new WatchEvent.Changes(List.of(), new Version(2, 7)));
     }
 
     @Test

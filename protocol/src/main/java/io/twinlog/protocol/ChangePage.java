@@ -8,12 +8,15 @@ import java.util.List;
  * @param isGap the changes that come next are no longer known
  * @param through no change up to this version is still to come
  * @param epoch that of the commits that it covers, whichever tables they wrote, or zero if there are none
+ * @param sureThrough no commit that a reset has moved to the end of that epoch had been published by this position
+ * @param seen for the next call, which goes on after {@code through}
  */
-public record ChangePage(boolean isGap, Version through, long epoch, List<Run> runs) {
+public record ChangePage(
+        boolean isGap, Version through, long epoch, long sureThrough, HistoryPosition seen, List<Run> runs) {
     /** Changes of one table, with the columns that it had then. */
     public record Run(Table table, List<Reply.Change> changes) {}
 
-    public static ChangePage gapThrough(Version version) {
-        return new ChangePage(true, version, 0, List.of());
+    public static ChangePage gapThrough(Version version, HistoryPosition seen) {
+        return new ChangePage(true, version, 0, 0, seen, List.of());
     }
 }

@@ -92,8 +92,10 @@ public sealed interface Command {
      * is a {@link ChangePage}. With no tables it has all that the commits wrote, in the form that a continuous backup stores.
      *
      * @param prefix leading key columns, if there is one table
+     * @param seen what the watcher knows of the epoch of {@code after}. That of another epoch is ignored
      */
-    record ReadChanges(List<String> tables, List<Value> prefix, Version after, Version until) implements Local {
+    record ReadChanges(List<String> tables, List<Value> prefix, Version after, Version until, HistoryPosition seen)
+            implements Local {
         public boolean isForBackup() {
             return tables.isEmpty();
         }

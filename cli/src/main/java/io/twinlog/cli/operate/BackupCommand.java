@@ -32,6 +32,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -95,7 +96,8 @@ public final class BackupCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--follow writes to a folder, not to standard output");
         }
         try (Twinlog db = client.connect()) {
-            db.tables().schema();
+            Consumer<String> warnings = spec.commandLine().getErr()::println;
+            BackupFollower.untilDone(() -> db.tables().schema(), warnings);
             if (db.protocolVersion() < Wire.RELEASE_0_6_VERSION) {
                 throw ErrorCode.INCOMPATIBLE.failure("--follow needs feature level 5; finish the upgrade first");
             }
@@ -114,7 +116,7 @@ public final class BackupCommand implements Callable<Integer> {
                 return file;
             };
             try (ChangeWriter writer = new ChangeWriter(folder, db.clusterId())) {
-                new BackupFollower(db, writer, fullBackups, spec.commandLine().getErr()::println).run();
+                new BackupFollower(db, writer, fullBackups, warnings).run();
             }
         }
     }

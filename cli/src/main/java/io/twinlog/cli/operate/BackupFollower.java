@@ -28,6 +28,10 @@ final class BackupFollower {
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
     private static final Duration LONGEST_PAUSE_BEFORE_A_COPY = Duration.ofMinutes(10);
 
+    interface Step {
+        void run() throws IOException, InterruptedException;
+    }
+
     interface FullBackups {
         /** Puts one in the folder. */
         Path take() throws IOException, InterruptedException;
@@ -38,7 +42,6 @@ final class BackupFollower {
     private final FullBackups fullBackups;
     private final Consumer<String> warnings;
     private long nextReportNanos = System.nanoTime();
-    private int failures;
     private int copiesSinceCurrent;
 
     BackupFollower(Twinlog db, ChangeWriter writer, FullBackups fullBackups, Consumer<String> warnings) {
@@ -51,10 +54,22 @@ final class BackupFollower {
     /** Ends only with an interrupt, or with an error that waiting would not cure. */
     void run() throws IOException, InterruptedException {
         while (true) {
+            untilDone(
+                    () -> {
+                        while (!catchUp()) {
+                            startAgain();
+                        }
+                    },
+                    warnings);
+        }
+    }
+
+    /** Tries again, after growing pauses, for as long as waiting may cure the error. */
+    static void untilDone(Step step, Consumer<String> warnings) throws IOException, InterruptedException {
+        for (int failures = 0; ; ) {
             try {
-                if (!catchUp()) {
-                    startAgain();
-                }
+                step.run();
+                return;
             } catch (TwinlogException | Failure | CompletionException error) {
                 Problem problem = Problem.of(error)
                         .filter(known -> known.code().retryable() || known.code() == ErrorCode.UNKNOWN_OUTCOME)
@@ -84,10 +99,9 @@ final class BackupFollower {
                         + ", so the backup has a gap there. It goes on from a new full backup.");
                 return false;
             }
-            current = page.through().equals(until);
+            current = page.through().compareTo(until) >= 0;
             writer.append(page, current ? askedMillis : 0);
         }
-        failures = 0;
         copiesSinceCurrent = 0;
         if (askedNanos - nextReportNanos >= 0) {
             nextReportNanos = askedNanos + BETWEEN_REPORTS.toNanos();

@@ -69,6 +69,10 @@ class ContinuousBackupTest {
     }
 
     private void follow(LocalCluster cluster) throws IOException {
+        follow(cluster, "--timeout-ms=10000");
+    }
+
+    private void follow(LocalCluster cluster, String timeout) throws IOException {
         String java = ProcessHandle.current().info().command().orElseThrow();
         String seats = String.join(",", cluster.seatAddresses());
         followers.add(new ProcessBuilder(
@@ -78,6 +82,7 @@ class ContinuousBackupTest {
                         Main.class.getName(),
                         "backup",
                         "--follow",
+                        timeout,
                         "--connect=" + seats,
                         "--to=" + backup())
                 .redirectErrorStream(true)
@@ -231,6 +236,54 @@ class ContinuousBackupTest {
                             .toList());
             assertThat(db.tables().drop("cards").epoch())
                     .isGreaterThan(last.version().epoch());
+        }
+    }
+
+    @Test
+    void aFollowerThatStartsInAnOutageWaitsAndRestoredRowsHaveTheTimeThatWasLeft()
+            throws IOException, InterruptedException {
+        try (LocalCluster cluster = LocalCluster.create(folder.resolve("live"), NodeSpec.onLoopback(1));
+                Twinlog db = connect(cluster)) {
+            follow(cluster, "--timeout-ms=2000");
+            while (!Files.readString(folder.resolve("follower.log")).contains("waits for the cluster")) {
+                assertThat(followers.getLast().waitFor(Duration.ofMillis(20)))
+                        .as("the follower has ended")
+                        .isFalse();
+            }
+            cluster.start();
+            createTables(db);
+            Steps steps = new Steps();
+            steps.put("users", row("guest")).ttl(Duration.ofHours(1));
+            db.run(steps);
+            long writtenBy = System.nanoTime();
+            awaitBackup(db.reads().version());
+            Thread.sleep(1500);
+            long mostLeft = Duration.ofHours(1)
+                    .minusNanos(System.nanoTime() - writtenBy)
+                    .toMillis();
+            Instant time = Instant.now();
+            String seat = " --connect " + cluster.node("n1").seat();
+            run(new BackupCommand(), "--to " + folder.resolve("single") + seat);
+            db.put("clients", row("in memory"));
+            Version beforeTheMistake = db.reads().version();
+            awaitBackup(db.tables().drop("users"));
+
+            restore(time, "--table users --as by_time" + seat);
+            restore(beforeTheMistake, "--table users --as by_version" + seat);
+            run(new RestoreCommand(), "--from " + folder.resolve("single") + " --table users --as single" + seat);
+            long leastLeft = Duration.ofHours(1)
+                    .minusNanos(System.nanoTime() - writtenBy)
+                    .toMillis();
+            for (String name : List.of("by_time", "by_version", "single")) {
+                long deadline =
+                        db.get(name, Columns.with("k", "guest")).orElseThrow().getLong(Table.TTL);
+                // The time that a client can read is noted ten times a second.
+                assertThat(deadline
+                                - db.tables()
+                                        .expiryTimeMillis(db.tables().schema().table(name)))
+                        .as(name)
+                        .isBetween(leastLeft - 60_000, mostLeft + 500);
+            }
         }
     }
 

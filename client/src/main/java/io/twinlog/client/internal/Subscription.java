@@ -1,6 +1,7 @@
 package io.twinlog.client.internal;
 
 import io.twinlog.protocol.HistoryId;
+import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Value;
@@ -15,6 +16,9 @@ public final class Subscription {
     /** The listener is called on the event thread, in order. It must not throw. */
     public interface Listener {
         void onStarted(Version after);
+
+        /** A node that had got so far has taken the watch. */
+        default void onAccepted(HistoryPosition published) {}
 
         /** The changes count as unread until {@code finished} runs, on any thread. */
         void onChanges(Reply.Changes changes, Schema names, Decoding shared, Runnable finished);

@@ -203,7 +203,9 @@ public final class WatchRouter {
                 && before.differsFrom(watch.history)) {
             // The disks went back and the epoch was used again, so the node took the version for one of its own.
             skipTo(watch, new Version(done.epoch(), 0), watch.listener::onReset);
+            return true;
         }
+        watch.listener.onAccepted(watch.offered.published());
         return true;
     }
 
@@ -263,7 +265,7 @@ public final class WatchRouter {
         if (watch.offered.tableId() == 0 || watch.offered.isSuccessor()) {
             // A node of release 0.5 names the table only here, and one that has the changes knows of every drop among
             // them.
-            watch.offered = new WatchTarget(tableId, watch.offered.madeIn(), false);
+            watch.offered = new WatchTarget(tableId, watch.offered.madeIn(), false, watch.offered.published());
         }
         return acceptOfferedTable(watch);
     }

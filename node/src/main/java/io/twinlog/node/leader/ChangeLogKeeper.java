@@ -1,6 +1,7 @@
 package io.twinlog.node.leader;
 
 import io.twinlog.ports.FeatureLevel;
+import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.state.BackupProgress;
 import io.twinlog.transactions.state.ChangeLog;
@@ -27,6 +28,7 @@ public final class ChangeLogKeeper {
 
     private long nextLookNanos;
     private long proposedIndex;
+    private boolean hasNamedHistory;
     private Version invalidatedAt = Version.ZERO;
     private BackupProgress reported = BackupProgress.NONE;
 
@@ -37,6 +39,7 @@ public final class ChangeLogKeeper {
         retention = context.settings().changeRetention();
         lookPeriodNanos = retention.time().toNanos() / (2 * SEGMENTS);
         nextLookNanos = context.clock().nowNanos() + Math.min(lookPeriodNanos, FIRST_LOOK_NANOS);
+        hasNamedHistory = log().epochs().endOf(history().epoch()).history().equals(history());
         readInvalidation();
     }
 
@@ -87,6 +90,7 @@ public final class ChangeLogKeeper {
         }
         if (opens
                 || kept > 0
+                || !hasNamedHistory
                 || invalidatedAt.compareTo(log().trustedAfter()) > 0
                 || !reported.equals(BackupProgress.NONE)) {
             propose(
@@ -108,9 +112,15 @@ public final class ChangeLogKeeper {
                 trustedAfter,
                 opensSegment,
                 firstSegment,
-                log().backups().updatedBy(reported));
+                log().backups().updatedBy(reported),
+                history().random());
         reported = BackupProgress.NONE;
+        hasNamedHistory = true;
         proposedIndex = context.logs().proposeDisk(order.encode());
+    }
+
+    private HistoryId history() {
+        return context.memory().published().history();
     }
 
     private ChangeLog log() {

@@ -9,8 +9,10 @@ import io.twinlog.transactions.execute.MemoryQuota;
 import io.twinlog.transactions.locks.LockOwner;
 import io.twinlog.transactions.locks.LockTable;
 import io.twinlog.transactions.state.CallId;
+import io.twinlog.transactions.state.CommitTime;
 import io.twinlog.transactions.state.DiskCommand;
 import io.twinlog.transactions.state.DiskState;
+import io.twinlog.transactions.state.ExpiryClock;
 import io.twinlog.transactions.state.RequestVersions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -180,11 +182,8 @@ final class DiskCommits implements DiskCommitQueue {
         Pending pending = new Pending(commit, now, chains.lengthAt(clientId, now));
         unanswered.put(commit.call(), pending);
         noteSequence(commit.call());
-        long timeMillis = context.logs().featureLevel() >= FeatureLevel.RELEASE_0_6
-                ? context.clock().wallMillis()
-                : 0;
         var command = new DiskCommand.Commit(
-                registration, commit.call(), commit.result(), commit.schemaChange(), commit.writes(), timeMillis);
+                registration, commit.call(), commit.result(), commit.schemaChange(), commit.writes(), timeNow());
         Proposal proposal = new Proposal(pending, command.encode());
         gatheredBytes += proposal.command.length;
         // The store's own work, such as building an index, makes one commit at a time.
@@ -204,6 +203,17 @@ final class DiskCommits implements DiskCommitQueue {
                 sequencer.markUrgent();
             }
         }
+    }
+
+    private CommitTime timeNow() {
+        if (context.logs().featureLevel() < FeatureLevel.RELEASE_0_6) {
+            return CommitTime.UNKNOWN;
+        }
+        ExpiryClock expiry = context.memory().expiryClock();
+        return new CommitTime(
+                context.clock().wallMillis(),
+                expiry.isRunning() && !expiry.tables().isEmpty() ? expiry.nowMillis() : 0,
+                context.memory().committed().position());
     }
 
     /** The nanoseconds until the disk log's next beat; zero if there is no need to wait for it. */

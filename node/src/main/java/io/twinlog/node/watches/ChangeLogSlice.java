@@ -4,6 +4,7 @@ import io.twinlog.ports.Store;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.ChangePage;
 import io.twinlog.protocol.DeleteCause;
+import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
@@ -14,6 +15,7 @@ import io.twinlog.transactions.state.ChangeLog;
 import io.twinlog.transactions.state.ChangeLog.Segment;
 import io.twinlog.transactions.state.DiskState;
 import io.twinlog.transactions.state.LoggedCommit;
+import io.twinlog.transactions.state.LoggedEpochs;
 import io.twinlog.transactions.state.RedoPage;
 import io.twinlog.transactions.state.RedoRecord;
 import io.twinlog.transactions.state.TableWrites;
@@ -138,7 +140,9 @@ final class ChangeLogSlice {
     }
 
     /** @param schema has all of the slice's tables, and is no older than the disk's */
-    ChangePage forWatch(Version after, Version until, byte[] prefix, Schema schema, DiskState disk) {
+    ChangePage forWatch(
+            Version after, Version until, byte[] prefix, Schema schema, DiskState disk, HistoryPosition published) {
+        LoggedEpochs epochs = disk.changeLog().epochs();
         List<ChangePage.Run> runs = new ArrayList<>();
         Map<Table, Table> shown = new HashMap<>();
         Predicate<LoggedCommit> isWanted = commit ->
@@ -151,14 +155,17 @@ final class ChangeLogSlice {
             Table latest = Objects.requireNonNull(schema.withId(writes.get(i).tableId));
             Table then = disk.tableOfCommit(commit.version(), latest.id());
             if (then == null || rows.get(i).isEmpty()) {
-                return ChangePage.gapThrough(until);
+                return ChangePage.gapThrough(until, epochs.seenOf(until.epoch(), published));
             }
             List<Reply.Change> changes = changesIn(rows.get(i).orElseThrow(), commit, prefix, latest, schema);
             if (!changes.isEmpty()) {
                 runs.add(new ChangePage.Run(shown.computeIfAbsent(then, _ -> Delivery.asShown(then, latest)), changes));
             }
         }
-        return new ChangePage(false, earlier(through, until), commits.stream().anyMatch(isWanted) ? epoch() : 0, runs);
+        Version end = earlier(epochs.pastEnd(through), until);
+        long epoch = commits.stream().anyMatch(isWanted) ? epoch() : 0;
+        return new ChangePage(
+                false, end, epoch, epochs.sureThrough(epoch), epochs.seenOf(end.epoch(), published), runs);
     }
 
     private static List<Reply.Change> changesIn(

@@ -7,6 +7,7 @@ import io.twinlog.protocol.ChangePage;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
@@ -58,6 +59,8 @@ public final class ChangeReads {
         final long giveUpNanos;
         /** No commit that it asks for is later in the disk log. Negative until that is known. */
         long diskIndex = -1;
+        /** It is later than the one that was asked for, if a reset may have moved commits past that. */
+        Version until;
 
         Call(
                 ClientConnection connection,
@@ -68,6 +71,7 @@ public final class ChangeReads {
             this.connection = connection;
             this.sequence = sequence;
             this.command = command;
+            this.until = command.until();
             this.onAnswered = onAnswered;
             this.giveUpNanos = nowNanos + PATIENCE_NANOS;
         }
@@ -137,15 +141,16 @@ public final class ChangeReads {
     }
 
     private boolean isReady(Call call) {
-        Version until = call.command.until();
+        call.until = disk.changeLog().epochs().covering(call.command.until());
         LogWatermark committed = memory.get().committed();
-        if (call.diskIndex < 0 && isWhole.getAsBoolean() && hasApplied(until)) {
+        if (call.diskIndex < 0 && isWhole.getAsBoolean() && hasApplied(call.command.until())) {
             call.diskIndex = committed.publishedDiskIndex();
         }
+        long lastMoved = call.until.position() - Version.END_OF_EPOCH;
         return call.diskIndex >= 0
-                && disk.epoch() >= until.epoch()
-                && (disk.writtenThrough() >= call.diskIndex
-                        || disk.changesWrittenThrough().compareTo(until) >= 0);
+                && disk.epoch() >= call.until.epoch()
+                && (disk.writtenThrough() >= Math.max(call.diskIndex, lastMoved)
+                        || disk.changesWrittenThrough().compareTo(call.until) >= 0);
     }
 
     private boolean hasApplied(Version version) {
@@ -170,7 +175,7 @@ public final class ChangeReads {
                 log,
                 command.after(),
                 read.calls.stream()
-                        .map(call -> call.command.until())
+                        .map(call -> call.until)
                         .max(Comparator.naturalOrder())
                         .orElseThrow(),
                 tableId -> command.isForBackup() || wanted.withId(tableId) != null,
@@ -212,7 +217,13 @@ public final class ChangeReads {
             return;
         }
         byte[] prefix = Keys.encodePrefix(tablesOf(command).getFirst(), command.prefix());
-        ChangePage page = slice.forWatch(command.after(), command.until(), prefix, schema(), disk);
+        ChangePage page = slice.forWatch(
+                command.after(),
+                call.until,
+                prefix,
+                schema(),
+                disk,
+                memory.get().published());
         if (!page.runs().isEmpty()) {
             Coverage.WATCH_READ_CHANGE_LOG.mark();
         }
@@ -224,7 +235,8 @@ public final class ChangeReads {
         Command.ReadChanges command = call.command;
         ChangeLog log = disk.changeLog();
         List<Table> tables = tablesOf(command);
-        if (log.reaches(command.after()) && (command.isForBackup() || !mayHaveSeenWrongRows(command.after()))) {
+        if (log.reaches(command.after())
+                && (command.isForBackup() || !mayHaveSeenWrongRows(command.after(), command.seen()))) {
             tables.forEach(table -> memory.get().tables().quarantine().check(TableRef.of(table)));
             return false;
         }
@@ -232,12 +244,16 @@ public final class ChangeReads {
                 call,
                 command.isForBackup()
                         ? new RedoPage(true, command.until(), log.head(), List.of()).encode()
-                        : ChangePageCodec.encode(ChangePage.gapThrough(command.until())));
+                        : ChangePageCodec.encode(ChangePage.gapThrough(
+                                call.until,
+                                log.epochs()
+                                        .seenOf(call.until.epoch(), memory.get().published()))));
         return true;
     }
 
-    private boolean mayHaveSeenWrongRows(Version after) {
-        return after.compareTo(disk.changeLog().trustedAfter()) < 0
+    private boolean mayHaveSeenWrongRows(Version after, HistoryPosition seen) {
+        return !disk.changeLog().epochs().includes(after.epoch(), seen)
+                || after.compareTo(disk.changeLog().trustedAfter()) < 0
                 || (after.epoch() == memory.get().epoch()
                         && after.position() <= Invalidation.DISK.notedIn(memory.get()));
     }

@@ -139,7 +139,10 @@ public final class WatchService implements AutoCloseable {
         }
         TableIdentity identity = schema().identities().of(table.id());
         return new WatchTarget(
-                table.id(), identity.madeIn(), identity.nameFreedAt().compareTo(after) > 0);
+                table.id(),
+                identity.madeIn(),
+                identity.nameFreedAt().compareTo(after) > 0,
+                memory.get().published());
     }
 
     private Schema schema() {

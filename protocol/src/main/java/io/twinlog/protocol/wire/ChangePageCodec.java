@@ -3,6 +3,7 @@ package io.twinlog.protocol.wire;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.ChangePage;
+import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
@@ -22,7 +23,8 @@ public final class ChangePageCodec {
                 .writeList(tables, Table::write)
                 .writeBoolean(page.isGap());
         page.through().write(out);
-        return out.writeVarLong(page.epoch())
+        return page.seen()
+                .write(out.writeVarLong(page.epoch()).writeVarLong(page.sureThrough()))
                 .writeList(
                         page.runs(),
                         (run, to) ->
@@ -37,6 +39,8 @@ public final class ChangePageCodec {
                 in.readBoolean(),
                 Version.read(in),
                 in.readVarLong(),
+                in.readVarLong(),
+                HistoryPosition.read(in),
                 in.readList(from -> new ChangePage.Run(tables.get(from.readVarInt()), ReplyCodec.readChanges(from))));
     }
 }

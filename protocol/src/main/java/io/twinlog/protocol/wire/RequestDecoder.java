@@ -3,6 +3,7 @@ package io.twinlog.protocol.wire;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Limits;
@@ -109,7 +110,8 @@ public final class RequestDecoder {
                         in.readList(ByteSource::readString),
                         in.readList(ProgramDecoder::literal),
                         Version.read(in),
-                        Version.read(in));
+                        Version.read(in),
+                        HistoryPosition.read(in));
             case Tags.ADMIN -> new Command.Admin(in.readString(), in.readString());
             default -> throw new MalformedException("no command has the tag " + tag);
         };

@@ -127,6 +127,7 @@ public final class RequestEncoder {
             out.writeList(read.tables(), (name, to) -> to.writeString(name)).writeList(read.prefix(), Values::write);
             read.after().write(out);
             read.until().write(out);
+            read.seen().write(out);
             return Tags.READ_CHANGES;
         } else if (command instanceof Command.Admin admin) {
             out.writeString(admin.action()).writeString(admin.argument());

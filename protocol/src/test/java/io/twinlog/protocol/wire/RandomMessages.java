@@ -6,6 +6,7 @@ import io.twinlog.protocol.Command;
 import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.HistoryId;
+import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Identities;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
@@ -78,7 +79,12 @@ final class RandomMessages {
             case 10 ->
                 random.nextBoolean()
                         ? new Command.Watch(text(), some(this::value), maybe(this::version))
-                        : new Command.ReadChanges(some(this::text), some(this::value), version(), version());
+                        : new Command.ReadChanges(
+                                some(this::text),
+                                some(this::value),
+                                version(),
+                                version(),
+                                new HistoryPosition(new HistoryId(count(), random.nextLong()), count()));
             case 11 ->
                 random.nextBoolean()
                         ? new Command.Admin(text(), text())

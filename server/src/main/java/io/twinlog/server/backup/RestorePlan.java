@@ -30,6 +30,8 @@ public final class RestorePlan implements RestoreSource {
     private ChangePosition reached;
     /** Those after the full backup's position. It has the first few itself. */
     private long commits;
+    /** The last time at which the tables are known to have been as the restore gives them. */
+    private long unchangedUntilMillis;
 
     private RestorePlan(Full full, List<ChangeFile> files, RestorePoint point) {
         this.full = full;
@@ -97,10 +99,19 @@ public final class RestorePlan implements RestoreSource {
         return full.path;
     }
 
+    /** A version between two commits has no time of its own, and counts as just before the second. */
+    @Override
+    public long expiryMillis() {
+        return reached.version().equals(point.version())
+                ? reached.expiryMillis()
+                : reached.expiryMillisAt(Math.min(point.millis(), unchangedUntilMillis));
+    }
+
     @Override
     public void forEachCommit(Visitor visitor) throws IOException {
         reached = full.position.settled();
         commits = 0;
+        unchangedUntilMillis = full.position.takenMillis();
         int next = files.size() - 1;
         while (next > 0 && files.get(next).start().version().compareTo(full.version()) > 0) {
             next--;
@@ -141,6 +152,9 @@ public final class RestorePlan implements RestoreSource {
             }
             while (!reached.version().equals(point.version())) {
                 RedoRecord record = reader.next();
+                unchangedUntilMillis = record == null
+                        ? file.throughMillis()
+                        : record.commit().position().timeMillis();
                 if (record == null) {
                     return true;
                 } else if (!point.includes(record.commit().position())) {

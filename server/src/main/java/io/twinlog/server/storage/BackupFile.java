@@ -2,6 +2,7 @@ package io.twinlog.server.storage;
 
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.MalformedException;
+import io.twinlog.transactions.state.LoggedCommit;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -33,9 +35,16 @@ public final class BackupFile {
 
     private BackupFile() {}
 
-    /** Releases 0.2 and 0.3 know only the first form, which stands for the lowest level. */
+    /** Each level has the form that its own release reads. From level 5 that has a checksum, so damage gives no other level. */
     private static String firstLine(int level) {
-        return level == FeatureLevel.LOWEST ? "twinlog-backup 1\n" : "twinlog-backup 2, feature level " + level + "\n";
+        if (level < FeatureLevel.RELEASE_0_6) {
+            return level == FeatureLevel.LOWEST
+                    ? "twinlog-backup 1\n"
+                    : "twinlog-backup 2, feature level " + level + "\n";
+        }
+        String line = "twinlog-backup 3, feature level " + level;
+        int checksum = LoggedCommit.checksum(line.getBytes(StandardCharsets.US_ASCII), 0, line.length());
+        return line + ", checksum " + HexFormat.of().toHexDigits(checksum) + "\n";
     }
 
     /** The file appears only once it is whole and durable, replaces none, and only its owner may read it. */

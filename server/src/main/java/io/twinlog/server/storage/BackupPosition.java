@@ -8,19 +8,21 @@ import io.twinlog.transactions.state.ChangePosition;
  * Where a full backup stands in its cluster's change log.
  *
  * @param unsettledCommits it also holds so many commits after that position, whose versions its node did not yet know
+ * @param takenMillis by that node's wall clock
  */
-public record BackupPosition(long clusterId, ChangePosition settled, int unsettledCommits) {
+public record BackupPosition(long clusterId, ChangePosition settled, int unsettledCommits, long takenMillis) {
     /** Its file in the checkpoint. The name sorts first, so that it is the backup's first part. */
     static final String FILE = "0-POSITION";
 
     byte[] encode() {
         return settled.write(new ByteSink().writeLong(clusterId))
                 .writeVarLong(unsettledCommits)
+                .writeVarLong(takenMillis)
                 .toByteArray();
     }
 
     static BackupPosition decode(byte[] encoded) {
         ByteSource in = new ByteSource(encoded);
-        return new BackupPosition(in.readLong(), ChangePosition.read(in), in.readVarInt());
+        return new BackupPosition(in.readLong(), ChangePosition.read(in), in.readVarInt(), in.readVarLong());
     }
 }

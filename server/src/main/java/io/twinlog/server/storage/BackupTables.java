@@ -58,7 +58,10 @@ final class BackupTables {
         Optional<byte[]> header = header();
         return state.changeLogHead()
                 .map(head -> new BackupPosition(
-                        header.map(RestoreMark::clusterIdIn).orElse(0L), head, state.unsettledCommits()));
+                        header.map(RestoreMark::clusterIdIn).orElse(0L),
+                        head,
+                        state.unsettledCommits(),
+                        System.currentTimeMillis()));
     }
 
     private Optional<byte[]> header() throws IOException {

@@ -13,4 +13,11 @@ public interface RestoreSource {
     Path fullBackup();
 
     default void forEachCommit(Visitor visitor) throws IOException {}
+
+    /** How far the clock by which rows expire had got at the restored point. Zero if only the tables can tell. */
+    default long expiryMillis() throws IOException {
+        return BackupFile.positionOf(fullBackup())
+                .map(position -> position.settled().expiryMillisAt(position.takenMillis()))
+                .orElse(0L);
+    }
 }

@@ -20,6 +20,7 @@ import io.twinlog.server.storage.BackupPosition;
 import io.twinlog.transactions.state.BackupProgress;
 import io.twinlog.transactions.state.CallId;
 import io.twinlog.transactions.state.ChangePosition;
+import io.twinlog.transactions.state.CommitTime;
 import io.twinlog.transactions.state.DiskCommand;
 import io.twinlog.transactions.state.DiskState;
 import io.twinlog.transactions.state.LoggedCommit;
@@ -43,6 +44,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A folder of changes gives exactly the commits up to a point, or a refusal. */
@@ -50,6 +52,7 @@ class RestorePlanTest {
     private static final long CLUSTER = 77;
     private static final int COMMITS = 30;
     private static final int FILE_BYTES = 1000;
+    private static final long EXPIRY_LEAD = 700_000;
 
     @TempDir
     Path folder;
@@ -95,7 +98,12 @@ class RestorePlanTest {
         }
         SchemaChange change = random.nextInt(4) == 0 ? newTable() : null;
         apply(new DiskCommand.Commit(
-                1, new CallId(0, 0), new byte[0], change, writes.toByteArray(), startMillis + number * 1000L));
+                1,
+                new CallId(0, 0),
+                new byte[0],
+                change,
+                writes.toByteArray(),
+                new CommitTime(startMillis + number * 1000L, EXPIRY_LEAD + number * 1000L, 0)));
         long position = number == COMMITS ? Version.END_OF_EPOCH + 1 : 10L * number;
         List<byte[]> stored = apply(new DiskCommand.Settle(1, List.of(position), List.of(), List.of()));
         records.add(new RedoRecord(
@@ -114,7 +122,7 @@ class RestorePlanTest {
         disk.unload();
         disk.reset(1, 1, new WriteBatch());
         apply(new DiskCommand.Register(1));
-        apply(new DiskCommand.TendChangeLog(1, 500, new Version(1, 0), false, 0, BackupProgress.NONE));
+        apply(new DiskCommand.TendChangeLog(1, 500, new Version(1, 0), false, 0, BackupProgress.NONE, 1));
         positions.add(disk.changeLog().head());
     }
 
@@ -141,7 +149,7 @@ class RestorePlanTest {
 
     private RestorePlan.Full fullAfter(int settled, int unsettled) {
         return new RestorePlan.Full(
-                Path.of("full-" + settled), new BackupPosition(CLUSTER, positions.get(settled), unsettled));
+                Path.of("full-" + settled), new BackupPosition(CLUSTER, positions.get(settled), unsettled, 0));
     }
 
     private static String text(RedoRecord record) {
@@ -203,6 +211,14 @@ class RestorePlanTest {
         assertThat(refusals).isGreaterThan(900);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1.50, 5000", "1.59, 6000", "1970-01-01T00:00:05.400Z, 5400"})
+    void rowsHaveAgedUpToThePoint(String point, long millis) throws IOException {
+        backUp(1);
+        RestorePlan plan = RestorePlan.of(folder, List.of(fullAfter(0, 0)), RestorePoint.parse(point));
+        assertThat(plan.expiryMillis()).isEqualTo(EXPIRY_LEAD + millis);
+    }
+
     private byte[] damaged(byte[] sound) {
         int at = random.nextInt(sound.length);
         byte[] bytes = sound.clone();
@@ -245,7 +261,7 @@ class RestorePlanTest {
         assertRefused("Restore until 1.290 to leave them out", RestorePoint.parse("1.300"), fullAfter(0, 0));
         assertRefused("no full backup", RestorePoint.LATEST);
         try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) {
-            writer.restartAt(new ChangePosition(new Version(5, 5), 99_000, 1));
+            writer.restartAt(new ChangePosition(new Version(5, 5), 99_000, 0, 1));
         }
         assertRefused("has a gap", RestorePoint.parse("3.1"), fullAfter(0, 0));
         assertRefused("has a gap", RestorePoint.LATEST, fullAfter(0, 0));
@@ -255,13 +271,16 @@ class RestorePlanTest {
     void anotherClusterOrHistoryIsRefused() throws IOException {
         backUp(1);
         ChangePosition own = positions.get(5);
-        ChangePosition forked = new ChangePosition(own.version(), own.timeMillis(), own.chain() + 1);
+        ChangePosition forked =
+                new ChangePosition(own.version(), own.timeMillis(), own.expiryMillis(), own.chain() + 1);
         assertRefused(
                 "different histories",
                 RestorePoint.LATEST,
-                new RestorePlan.Full(folder, new BackupPosition(CLUSTER, forked, 0)));
+                new RestorePlan.Full(folder, new BackupPosition(CLUSTER, forked, 0, 0)));
         assertRefused(
-                "different clusters", RestorePoint.LATEST, new RestorePlan.Full(folder, new BackupPosition(1, own, 0)));
+                "different clusters",
+                RestorePoint.LATEST,
+                new RestorePlan.Full(folder, new BackupPosition(1, own, 0, 0)));
         assertThatIOException()
                 .isThrownBy(() -> new ChangeWriter(folder, 1))
                 .withMessageContaining("Use another folder");

@@ -13,6 +13,7 @@ import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
@@ -139,8 +140,10 @@ class RightsTest {
 
     @Test
     void theRightToBackUpGivesNoOther() {
-        Command everyChange = new Command.ReadChanges(List.of(), List.of(), Version.ZERO, Version.ZERO);
-        Command twoTables = new Command.ReadChanges(List.of("a", "b"), List.of(), Version.ZERO, Version.ZERO);
+        Command everyChange =
+                new Command.ReadChanges(List.of(), List.of(), Version.ZERO, Version.ZERO, HistoryPosition.UNKNOWN);
+        Command twoTables = new Command.ReadChanges(
+                List.of("a", "b"), List.of(), Version.ZERO, Version.ZERO, HistoryPosition.UNKNOWN);
         assertThat(List.of(everyChange, new Command.Admin("backup-begin", "0")))
                 .allMatch(command -> allows(access("backup:*"), command) && !allows(access("write:*"), command));
         assertThat(List.of(

@@ -99,6 +99,22 @@ class RestoreTest {
     }
 
     @Test
+    void noFlippedBitInTheFirstLineGivesAnotherLevel() throws IOException {
+        for (int level = FeatureLevel.LOWEST; level <= FeatureLevel.HIGHEST; level++) {
+            Path file = folder.resolve("level-" + level);
+            BackupFile.write(file, level, number -> number < parts.size() ? parts.get(number) : new byte[0]);
+            byte[] sound = Files.readAllBytes(file);
+            int lineBytes = new String(sound, StandardCharsets.ISO_8859_1).indexOf('\n') + 1;
+            for (int bit = 0; bit < 8 * lineBytes; bit++) {
+                byte[] copy = sound.clone();
+                copy[bit / 8] ^= (byte) (1 << (bit % 8));
+                Files.write(file, copy);
+                assertThatThrownBy(() -> BackupFile.positionOf(file)).hasMessageContaining("is not a Twinlog backup");
+            }
+        }
+    }
+
+    @Test
     void anyChangeOrCutIsFoundAndNoNodeStartsOnTheRemains() throws IOException {
         byte[] sound = Files.readAllBytes(backup);
         Path damaged = folder.resolve("damaged");

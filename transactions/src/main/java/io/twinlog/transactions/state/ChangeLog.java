@@ -4,6 +4,7 @@ import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Version;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -68,7 +69,8 @@ public final class ChangeLog {
     private final List<Segment> segments = new ArrayList<>();
 
     private final List<Drop> drops = new ArrayList<>();
-    private ChangePosition head = new ChangePosition(Version.ZERO, 0, 0);
+    private ChangePosition head = new ChangePosition(Version.ZERO, 0, 0, 0);
+    private final LoggedEpochs epochs = new LoggedEpochs();
     private boolean headMoved;
     private long totalBytes;
     private Version trustedAfter = Version.ZERO;
@@ -84,6 +86,10 @@ public final class ChangeLog {
 
     public ChangePosition head() {
         return head;
+    }
+
+    public LoggedEpochs epochs() {
+        return epochs;
     }
 
     /** Whether it has every settled commit after this version. */
@@ -117,14 +123,15 @@ public final class ChangeLog {
             backups = BackupProgress.read(value);
             segments.addAll(value.readList(Segment::read));
             drops.addAll(value.readList(in -> new Drop(in.readVarInt(), Version.read(in))));
+            epochs.load(value);
         } else {
             head = ChangePosition.read(value);
             totalBytes = value.readVarLong();
         }
     }
 
-    /** {@link #writeHead} must follow in the same batch. */
-    void append(DiskCommand.Commit commit, Version version, long expiryMillis, WriteBatch effects) {
+    /** {@link #writeHead} must follow in the same batch. The stored time stands in for a commit that has none of its own. */
+    void append(DiskCommand.Commit commit, Version version, long storedMillis, WriteBatch effects) {
         if (!hasBegun()) {
             return;
         }
@@ -135,10 +142,11 @@ public final class ChangeLog {
             parts.add(writes.asPart(tableId));
             put(tableId, version, writes.encode(), effects);
         });
-        long timeMillis = commit.timeMillis() != 0 ? commit.timeMillis() : head.timeMillis();
+        CommitTime time = commit.time();
+        long timeMillis = time.wallMillis() != 0 ? time.wallMillis() : head.timeMillis();
+        long expiryMillis = time.expiryMillis() != 0 ? time.expiryMillis() : storedMillis;
         LoggedCommit logged = new LoggedCommit(
-                        new ChangePosition(version, timeMillis, 0),
-                        expiryMillis,
+                        new ChangePosition(version, timeMillis, expiryMillis, 0),
                         isExpiry,
                         commit.schemaChange(),
                         parts)
@@ -171,21 +179,37 @@ public final class ChangeLog {
         }
     }
 
-    /** @param settledThrough the disk index of the last commit that is settled */
-    void tend(DiskCommand.TendChangeLog order, long settledThrough, int nextId, WriteBatch effects) {
+    /** @param sureThrough as in {@link LoggedEpochs#sureThrough} */
+    void onReset(long settledThrough, long sureThrough, long newEpoch, WriteBatch effects) {
+        if (hasBegun()) {
+            epochs.close(settledThrough, sureThrough);
+            epochs.open(new HistoryId(newEpoch, 0));
+            purgeAndWriteOutline(effects);
+        }
+    }
+
+    void tend(DiskCommand.TendChangeLog order, DiskState disk, WriteBatch effects) {
         if (!hasBegun()) {
-            head = new ChangePosition(order.trustedAfter(), order.nowMillis(), order.nowMillis());
+            head = new ChangePosition(order.trustedAfter(), order.nowMillis(), disk.expiryMillis(), order.nowMillis());
             headMoved = true;
             writeHead(effects);
         }
         if (!hasBegun() || order.opensSegment()) {
             int number = hasBegun() ? segments.getLast().number + 1 : 0;
-            segments.add(new Segment(number, head.version(), settledThrough, order.nowMillis(), totalBytes, nextId));
+            segments.add(new Segment(
+                    number,
+                    head.version(),
+                    disk.settledThrough(),
+                    order.nowMillis(),
+                    totalBytes,
+                    disk.schema().nextId()));
         }
         Segment oldest = segments.getFirst();
         if (segments.subList(0, segments.size() - 1).removeIf(segment -> segment.number < order.firstSegment())) {
             effects.deleteRange(oldest.start(COMMITS), segments.getFirst().start(COMMITS));
         }
+        epochs.open(new HistoryId(disk.epoch(), order.history()));
+        epochs.forgetBefore(segments.getFirst().after.epoch());
         trustedAfter = order.trustedAfter();
         backups = order.backups();
         purgeAndWriteOutline(effects);
@@ -208,15 +232,21 @@ public final class ChangeLog {
         backups.write(out)
                 .writeList(segments, Segment::write)
                 .writeList(drops, (drop, to) -> drop.version.write(to.writeVarLong(drop.tableId)));
-        effects.put(OUTLINE_KEY, out.toByteArray());
+        effects.put(OUTLINE_KEY, epochs.write(out).toByteArray());
     }
 
-    /** Deletes all that is stored. The object must not be used again. */
-    void erase(WriteBatch effects) {
+    /** Deletes all that is stored but the times of backups, whose alerts must go on. Returns the log that takes its place. */
+    ChangeLog erase(WriteBatch effects) {
+        ChangeLog empty = new ChangeLog();
+        empty.backups = new BackupProgress(Version.ZERO, backups.fullMillis(), backups.continuousMillis());
         if (hasBegun()) {
             effects.delete(HEAD_KEY)
                     .delete(OUTLINE_KEY)
                     .deleteRange(new byte[] {StoreKeys.CHANGES}, new byte[] {StoreKeys.CHANGES + 1});
         }
+        if (!empty.backups.equals(BackupProgress.NONE)) {
+            empty.purgeAndWriteOutline(effects);
+        }
+        return empty;
     }
 }

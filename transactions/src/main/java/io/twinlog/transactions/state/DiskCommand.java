@@ -27,7 +27,6 @@ public sealed interface DiskCommand {
      *
      * @param call with a client id of zero for the store's own work, whose outcome nobody will ask for
      * @param writes both parts, as {@link Writes}
-     * @param timeMillis by the lock manager's wall clock; zero below feature level 5
      */
     record Commit(
             long registration,
@@ -35,11 +34,11 @@ public sealed interface DiskCommand {
             byte[] result,
             @Nullable SchemaChange schemaChange,
             byte[] writes,
-            long timeMillis)
+            CommitTime time)
             implements DiskCommand {
         public Commit(
                 long registration, CallId call, byte[] result, @Nullable SchemaChange schemaChange, byte[] writes) {
-            this(registration, call, result, schemaChange, writes, 0);
+            this(registration, call, result, schemaChange, writes, CommitTime.UNKNOWN);
         }
 
         int bytes() {
@@ -67,6 +66,7 @@ public sealed interface DiskCommand {
      * From feature level 5. Begins the {@link ChangeLog} after {@code trustedAfter}, or changes its outline.
      *
      * @param firstSegment those with lower numbers are deleted
+     * @param history the random part of the present epoch's {@link io.twinlog.protocol.HistoryId}
      */
     record TendChangeLog(
             long registration,
@@ -74,7 +74,8 @@ public sealed interface DiskCommand {
             Version trustedAfter,
             boolean opensSegment,
             int firstSegment,
-            BackupProgress backups)
+            BackupProgress backups,
+            long history)
             implements DiskCommand {}
 
     default byte[] encode() {
@@ -85,9 +86,9 @@ public sealed interface DiskCommand {
             case Commit commit -> {
                 commit.call()
                         .write(
-                                commit.timeMillis() == 0
+                                commit.time().equals(CommitTime.UNKNOWN)
                                         ? out.writeByte(COMMIT)
-                                        : out.writeByte(TIMED_COMMIT).writeVarLong(commit.timeMillis()));
+                                        : commit.time().write(out.writeByte(TIMED_COMMIT)));
                 SchemaChange.write(commit.schemaChange(), out.writeBytes(commit.result()));
                 return out.writeVarLong(commit.writes().length).toByteArrayWith(commit.writes());
             }
@@ -95,7 +96,9 @@ public sealed interface DiskCommand {
             case KeepFormerTables _ -> out.writeByte(KEEP_FORMER_TABLES);
             case TendChangeLog tend -> {
                 tend.trustedAfter().write(out.writeByte(TEND_CHANGE_LOG).writeVarLong(tend.nowMillis()));
-                tend.backups().write(out.writeBoolean(tend.opensSegment()).writeVarLong(tend.firstSegment()));
+                tend.backups()
+                        .write(out.writeBoolean(tend.opensSegment()).writeVarLong(tend.firstSegment()))
+                        .writeLong(tend.history());
             }
             case Settle settle ->
                 out.writeByte(SETTLE)
@@ -114,17 +117,11 @@ public sealed interface DiskCommand {
         }
         long registration = in.readVarLong();
         int kind = in.readByte();
-        long timeMillis = kind == TIMED_COMMIT ? in.readVarLong() : 0;
+        CommitTime time = kind == TIMED_COMMIT ? CommitTime.read(in) : CommitTime.UNKNOWN;
         return switch (kind) {
             case REGISTER -> new Register(registration);
             case COMMIT, TIMED_COMMIT ->
-                new Commit(
-                        registration,
-                        CallId.read(in),
-                        in.readBytes(),
-                        SchemaChange.read(in),
-                        in.readBytes(),
-                        timeMillis);
+                new Commit(registration, CallId.read(in), in.readBytes(), SchemaChange.read(in), in.readBytes(), time);
             case TEND_CHANGE_LOG ->
                 new TendChangeLog(
                         registration,
@@ -132,7 +129,8 @@ public sealed interface DiskCommand {
                         Version.read(in),
                         in.readBoolean(),
                         in.readVarInt(),
-                        BackupProgress.read(in));
+                        BackupProgress.read(in),
+                        in.readLong());
             case TIME -> new Time(registration, StoredTime.read(in));
             case KEEP_FORMER_TABLES -> new KeepFormerTables(registration);
             case SETTLE ->

@@ -254,7 +254,7 @@ public final class DiskState implements DiskMachine {
             case DiskCommand.KeepFormerTables _ when current -> formers.beginKeeping(effects);
             case DiskCommand.TendChangeLog order
             when current -> {
-                changeLog.tend(order, settledThrough, schema.get().nextId(), effects);
+                changeLog.tend(order, this, effects);
                 formers.forgetUnneeded(this::firstToName, effects);
             }
             default -> {}
@@ -277,25 +277,37 @@ public final class DiskState implements DiskMachine {
         if (commit.schemaChange() != null) {
             changeSchema(commit.schemaChange(), commit.version(), effects);
         }
-        if (commit.expiryMillis() != expiryMillis()) {
+        long millis = commit.position().expiryMillis();
+        if (millis != expiryMillis()) {
             // What the full backup knows of the machines' uptimes may have been overtaken since.
-            storeTime(new StoredTime(commit.expiryMillis(), List.of(), time != null && time.unconfirmed()), effects);
+            storeTime(new StoredTime(millis, List.of(), time != null && time.unconfirmed()), effects);
         }
     }
 
-    private long expiryMillis() {
+    long expiryMillis() {
         return time == null ? 0 : time.millis();
     }
 
     @Override
     public void reset(long index, long newEpoch, WriteBatch effects) {
         applied = index;
+        long sureThrough = unpublishedThrough();
         while (!outbox.isEmpty()) {
             settleOldest(Version.END_OF_EPOCH + outbox.firstKey(), effects);
         }
+        changeLog.onReset(settledThrough, sureThrough, newEpoch, effects);
         epoch = newEpoch;
         registeredAt = 0;
         writeHead(effects);
+    }
+
+    /** No commit in the outbox can have been published by this position. */
+    private long unpublishedThrough() {
+        Map.Entry<Long, DiskCommand.Commit> oldest = outbox.firstEntry();
+        Version settled = changeLog.head().version();
+        return oldest == null
+                ? Long.MAX_VALUE
+                : Math.max(oldest.getValue().time().position(), settled.epoch() == epoch ? settled.position() : 0);
     }
 
     /** Takes a row of the outbox that was not loaded, and settles it as a reset would. No earlier one may be left. */
@@ -316,8 +328,7 @@ public final class DiskState implements DiskMachine {
         SchemaEdit jump = new SchemaEdit(before.revision(), revision, nextId, List.of(), List.of());
         schema.apply(new SchemaChange.Edit(jump, ""), new Version(number, 0), effects);
         // A client may hold a version of the history that was given up.
-        changeLog.erase(effects);
-        changeLog = new ChangeLog();
+        changeLog = changeLog.erase(effects);
         formers.erase(effects);
         formers = new FormerTables();
         if (CredentialHold.put(before, "era-" + number, effects)) {

@@ -10,15 +10,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A commit in the {@link ChangeLog}, without its rows. Those are kept apart for each table, as {@link TableWrites}.
  *
- * @param expiryMillis the {@link StoredTime} by then, or zero if there was none
  * @param isExpiry whether its deletes are of rows whose time was up
  */
 public record LoggedCommit(
-        ChangePosition position,
-        long expiryMillis,
-        boolean isExpiry,
-        @Nullable SchemaChange schemaChange,
-        List<Part> parts) {
+        ChangePosition position, boolean isExpiry, @Nullable SchemaChange schemaChange, List<Part> parts) {
     private static final long ODD = 0x9E3779B97F4A7C15L;
 
     /** What it wrote to one table or index. The checksum is of the new rows. */
@@ -39,8 +34,8 @@ public record LoggedCommit(
     }
 
     private LoggedCommit withChain(long chain) {
-        ChangePosition changed = new ChangePosition(version(), position.timeMillis(), chain);
-        return new LoggedCommit(changed, expiryMillis, isExpiry, schemaChange, parts);
+        ChangePosition changed = new ChangePosition(version(), position.timeMillis(), position.expiryMillis(), chain);
+        return new LoggedCommit(changed, isExpiry, schemaChange, parts);
     }
 
     public static int checksum(byte[] bytes, int offset, int length) {
@@ -50,8 +45,7 @@ public record LoggedCommit(
     }
 
     ByteSink write(ByteSink out) {
-        SchemaChange.write(
-                schemaChange, position.write(out).writeVarLong(expiryMillis).writeBoolean(isExpiry));
+        SchemaChange.write(schemaChange, position.write(out).writeBoolean(isExpiry));
         return out.writeList(
                 parts,
                 (part, to) ->
@@ -61,7 +55,6 @@ public record LoggedCommit(
     public static LoggedCommit read(ByteSource in) {
         return new LoggedCommit(
                 ChangePosition.read(in),
-                in.readVarLong(),
                 in.readBoolean(),
                 SchemaChange.read(in),
                 in.readList(from -> new Part(from.readVarInt(), from.readVarInt(), from.readInt())));

@@ -97,10 +97,10 @@ public final class MemoryEntry {
     }
 
     public static void publish(ByteSink out, long diskIndex, long settledThrough, DiskCommand.Commit commit) {
-        if (commit.timeMillis() == 0) {
+        if (commit.time().wallMillis() == 0) {
             out.writeByte(Kind.PUBLISH.ordinal());
         } else {
-            out.writeByte(TIMED_PUBLISH).writeVarLong(commit.timeMillis());
+            out.writeByte(TIMED_PUBLISH).writeVarLong(commit.time().wallMillis());
         }
         out.writeVarLong(diskIndex).writeVarLong(settledThrough);
         SchemaChange.write(commit.schemaChange(), out);

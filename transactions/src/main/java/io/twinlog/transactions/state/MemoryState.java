@@ -3,6 +3,7 @@ package io.twinlog.transactions.state;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.HistoryId;
+import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.commit.Safepoint;
@@ -77,6 +78,11 @@ public final class MemoryState {
 
     public long epoch() {
         return history.epoch();
+    }
+
+    /** The disk commits whose publishes are committed. */
+    public HistoryPosition published() {
+        return new HistoryPosition(history, committed.publishedDiskIndex());
     }
 
     /** Zero until the epoch's first lock manager has registered; until then there is not even a schema. */

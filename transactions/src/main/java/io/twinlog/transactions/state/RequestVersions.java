@@ -28,12 +28,7 @@ public final class RequestVersions {
         byte[] stamped = commit.writes().clone();
         System.arraycopy(version.toBytes(), 0, stamped, at, Version.BYTES);
         return new DiskCommand.Commit(
-                commit.registration(),
-                commit.call(),
-                commit.result(),
-                commit.schemaChange(),
-                stamped,
-                commit.timeMillis());
+                commit.registration(), commit.call(), commit.result(), commit.schemaChange(), stamped, commit.time());
     }
 
     public boolean isKeyed(DiskCommand.Commit commit, Schema schema) {

@@ -74,7 +74,7 @@ public final class StoredState {
 
     /** A new cluster must begin its own, since a watcher may have seen commits that these tables lack. */
     public void eraseChangeLog(WriteBatch effects) {
-        loaded().changeLog().erase(effects);
+        var _ = loaded().changeLog().erase(effects);
     }
 
     /** A time that the clock by which rows expire had reached, if any was stored. */

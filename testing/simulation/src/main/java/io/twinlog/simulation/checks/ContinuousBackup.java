@@ -65,7 +65,7 @@ public final class ContinuousBackup {
             if (!stopped) {
                 take(page);
             }
-            if (page.through().equals(until)) {
+            if (page.through().compareTo(until) >= 0) {
                 pollLater();
             } else {
                 readThrough(until);

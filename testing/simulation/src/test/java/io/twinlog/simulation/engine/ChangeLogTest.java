@@ -41,11 +41,13 @@ class ChangeLogTest extends EngineScenario {
     private final class Heard implements Consumer<WatchEvent> {
         final List<WatchEvent.Change> changes = new ArrayList<>();
         private final List<String> words = new ArrayList<>();
+        Version throughBeforeAnyChange = Version.ZERO;
 
         @Override
         public void accept(WatchEvent event) {
             if (event instanceof WatchEvent.Changes batch) {
                 changes.addAll(batch.changes());
+                throughBeforeAnyChange = changes.isEmpty() ? batch.through() : throughBeforeAnyChange;
                 batch.changes().forEach(change -> words.add(change.row().getString("id")));
             } else {
                 words.add(event.getClass().getSimpleName());
@@ -184,6 +186,10 @@ class ChangeLogTest extends EngineScenario {
         hangFlushes(FOR_EVER);
         cluster.runFor(30 * MILLISECOND);
         assertThat(one.changes).hasSize(heardBefore ? 1 : 0);
+        cutAllPower();
+    }
+
+    private void cutAllPower() {
         cluster.nodes().forEach(SimulatedNode::cutPower);
         hangFlushes(0);
         cluster.nodes().forEach(SimulatedNode::start);
@@ -219,10 +225,50 @@ class ChangeLogTest extends EngineScenario {
     }
 
     @Test
-    void aNewWatchDoesNotSkipAMovedCommitInSilence() {
+    void aNewWatchFromBeforeAMovedCommitBeganGetsItWithNoGap() {
         Version start = write("before", MEMORY);
         overtakeACommit(watch(db, null, DISK), false);
-        assertThat(watch(db, start, DISK).words()).isIn(List.of("a", "Reset"), List.of("Gap", "Reset"));
+        assertThat(watch(db, start, DISK).words()).containsExactly("a", "Reset");
+    }
+
+    @Test
+    void aMovedCommitOfAnotherTableCausesNoGap() {
+        create(counters(diskTable(OTHER)));
+        Heard first = watch(db, null, DISK);
+        overtakeACommit(first, true);
+        write("b", OTHER);
+        reset();
+        assertThat(watch(db, first.changes.getFirst().version(), OTHER).words()).containsExactly("Reset", "b", "Reset");
+    }
+
+    @Test
+    void aBackupThatReachesAWritersVersionHasItsCommitThoughAResetHasMovedThat() {
+        Version start = write("before", DISK);
+        Heard first = watch(db, null, DISK);
+        overtakeACommit(first, true);
+        Version told = first.changes.getFirst().version();
+        assertThat(RedoPage.decode(await(db.readChangeLogAsync(start, told))).records())
+                .hasSize(1);
+    }
+
+    @Test
+    void aWatchThatFillsAGapDuringAResetDoesNotPassAWritersVersionWithoutItsChange() {
+        Version start = write("before", DISK);
+        restartInTurn();
+        cluster.runFor(SECOND);
+        SimulatedNode manager = manager();
+        manager.life().peers().setBlocked(Lane.MEMORY_LOG, true);
+        var written = increment(db, "a", DISK);
+        cluster.await(
+                "it commits on disk", () -> !manager.node().disk().outbox().isEmpty());
+        hangFlushes(FOR_EVER);
+        manager.life().peers().setBlocked(Lane.MEMORY_LOG, false);
+        Version told = await(written).version();
+        Heard heard = watch(db, start, DISK);
+        cluster.runFor(500 * MILLISECOND);
+        cutAllPower();
+        assertThat(heard.words()).containsExactly("a", "Reset");
+        assertThat(heard.throughBeforeAnyChange).isLessThan(told);
     }
 
     @Test
@@ -342,6 +388,60 @@ class ChangeLogTest extends EngineScenario {
         cluster.awaitReady(cluster.nodes());
         write("new", DISK);
         assertThat(heard.words()).containsExactly("lost", "Gap", "Reset", "new");
+    }
+
+    private void bootInSecretFrom(List<Runnable> snapshots) {
+        cluster.runFor(5 * SECOND);
+        cluster.nodes().forEach(SimulatedNode::cutPower);
+        snapshots.forEach(Runnable::run);
+        cluster.nodes().forEach(SimulatedNode::start);
+        cluster.awaitReady(cluster.nodes());
+        await(increment(cluster.connect(), "new", DISK));
+    }
+
+    private List<Runnable> takeSnapshots() {
+        cluster.runFor(SECOND);
+        return cluster.nodes().stream().map(OldCopies::take).toList();
+    }
+
+    @Test
+    void soItDoesIfNobodyHasToldTheNodes() {
+        create(counters(diskTable(OTHER)));
+        List<Runnable> snapshots = takeSnapshots();
+        List<Heard> early = List.of(watch(db, null, DISK), watch(db, null, DISK, OTHER));
+        write("lost", DISK);
+        List<Heard> late = List.of(watch(db, null, DISK), watch(db, null, DISK, OTHER));
+        bootInSecretFrom(snapshots);
+        assertThat(early.getFirst().words()).containsExactly("lost", "Gap", "Reset", "new");
+        assertThat(late.getFirst().words()).containsExactly("Gap", "Reset", "new");
+        // The gap of a watch of several tables reaches up to the present.
+        write("later", DISK);
+        assertThat(early.getLast().words()).startsWith("lost", "Gap", "Reset").endsWith("later");
+        assertThat(late.getLast().words()).startsWith("Gap", "Reset").endsWith("later");
+    }
+
+    @Test
+    void soDoesANewWatchFromAnEpochOfTheLostHistory() {
+        create(counters(diskTable(OTHER)));
+        List<Runnable> snapshots = takeSnapshots();
+        reset();
+        Version lost = write("lost", DISK);
+        bootInSecretFrom(snapshots);
+        assertThat(watch(cluster.connect(), lost, DISK).words()).containsExactly("Gap", "Reset", "new");
+        assertThat(watch(cluster.connect(), lost, DISK, OTHER).words()).containsExactly("Gap", "Reset", "Gap");
+    }
+
+    @Test
+    void anEraKeepsTheTimesOfBackups() {
+        assertThat(manager().node().engine().reportBackup(new BackupProgress(write("a", DISK), 11, 22)))
+                .isTrue();
+        cluster.runFor(SECOND);
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.nodes().forEach(OldCopies::startRestored);
+        cluster.awaitReady(cluster.nodes());
+        write("b", DISK);
+        reset();
+        assertThat(follower().node().disk().changeLog().backups()).isEqualTo(new BackupProgress(Version.ZERO, 11, 22));
     }
 
     @Test

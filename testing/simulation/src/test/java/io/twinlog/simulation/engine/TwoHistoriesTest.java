@@ -61,14 +61,16 @@ class TwoHistoriesTest extends EngineScenario {
         many(rows, number -> await(increment(client, numbered(number), "late")));
     }
 
+    private void hear(WatchEvent event) {
+        if (event instanceof WatchEvent.Changes batch) {
+            batch.changes().forEach(change -> heard.add(change.row().getString("id")));
+        } else {
+            heard.add(event.getClass().getSimpleName());
+        }
+    }
+
     private void watch(String table) {
-        await(db.watchAsync(table, List.of(), null, event -> {
-            if (event instanceof WatchEvent.Changes batch) {
-                batch.changes().forEach(change -> heard.add(change.row().getString("id")));
-            } else {
-                heard.add(event.getClass().getSimpleName());
-            }
-        }));
+        await(db.watchAsync(table, List.of(), null, this::hear));
         cluster.runFor(SECOND);
     }
 
@@ -164,5 +166,29 @@ class TwoHistoriesTest extends EngineScenario {
         bootFromSnapshot(other -> List.of("b", "c", "d").forEach(id -> await(increment(other, id, DISK))));
 
         assertThat(heard).containsExactly("Gap", "Reset", "b", "c", "d");
+    }
+
+    @Test
+    void itGetsAGapThoughThatEpochHasEndedAgain() {
+        watch(DISK);
+        await(increment(db, "lost", DISK));
+        cluster.runFor(SECOND);
+        bootFromSnapshot(other -> {
+            many(9, number -> await(increment(other, numbered(number), DISK)));
+            reset();
+        });
+        assertThat(heard).containsExactly("lost", "Gap", "Reset");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30})
+    void soDoesAWatchOfTheChangeLogWhicheverHistoryIsLonger(int lostWrites) {
+        many(lostWrites, _ -> await(increment(db, "lost", DISK)));
+        await(db.watchAsync(List.of(DISK), null, this::hear));
+        cluster.runFor(SECOND);
+        bootFromSnapshot(other -> List.of("b", "c", "d").forEach(id -> await(increment(other, id, DISK))));
+        await(increment(cluster.connect(), "e", DISK));
+        cluster.runFor(SECOND);
+        assertThat(heard).containsExactly("Gap", "e");
     }
 }
