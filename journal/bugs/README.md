@@ -8,7 +8,13 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A resumed copy of the disk tables took the whole change log again](a-resumed-copy-resends-the-change-log.md) | Fixed |
 | [A restore mixed two histories that shared their versions](restore-mixes-two-histories.md) | Fixed |
 | [`backup --follow` kept a node's checkpoint for as long as it ran](follower-keeps-its-checkpoint.md) | Fixed |
-| [A new era forgets the ages of backups](an-era-forgets-the-ages-of-backups.md) | Open |
+| [A new era forgot the ages of backups](an-era-forgets-the-ages-of-backups.md) | Fixed |
+| [The rows of a restored table lived too long](restored-rows-live-too-long.md) | Fixed |
+| [A watch was not told that the disks had gone back](a-watch-misses-that-the-disks-went-back.md) | Fixed |
+| [A backup or a watch passed a writer's version without its commit](a-backup-passes-a-moved-commit.md) | Fixed |
+| [A backup's feature level had no checksum](a-backups-level-has-no-checksum.md) | Fixed |
+| [`backup --follow` exited if it was started in an outage](a-follower-exits-in-an-outage.md) | Fixed |
+| [An exception stalled a watch that was filling a gap](an-exception-stalls-a-gaps-filling.md) | Fixed |
 | [Aedes resumed a session that a clean start had ended](aedes-resumes-an-ended-session.md) | Fixed |
 | [The agent admitted an empty client ID](agent-admits-an-empty-client-id.md) | Fixed |
 | [Other files passed for Artemis's users](other-files-pass-for-artemis-users.md) | Fixed |
