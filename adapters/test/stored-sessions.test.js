@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
 import { createServer } from "node:net";
 import { after, before, describe, test } from "node:test";
 import { Aedes } from "aedes";
@@ -47,10 +48,11 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
   /**
    * @param {string} name
    * @param {Store} store
+   * @param {() => string[]} [storedClients]
    */
-  async function startBroker(name, store) {
+  async function startBroker(name, store, storedClients) {
     const broker = await store.newBroker();
-    useTwinlog(broker, { socket: site.socketOf(name), timeoutMs: 120_000 });
+    await useTwinlog(broker, { socket: site.socketOf(name), timeoutMs: 120_000, storedClients, warn: () => {} }).ready;
     const port = await freePort();
     const server = createServer((socket) => broker.handle(socket)).listen(port, "127.0.0.1");
     const stop = () => [broker, server].forEach((each) => each.close());
@@ -76,7 +78,7 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
 
   before(async () => {
     await site.up(1);
-    await Promise.all(["home", "twin", "other"].map((name) => site.startAgent(name)));
+    await Promise.all(["home", "twin", "other", "old"].map((name) => site.startAgent(name)));
     await site.twinlog("users add ada", "key");
     other = (await startBroker("other", new Store())).port;
   });
@@ -142,14 +144,50 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     assert.deepEqual(device.received, ["queued new"]);
   });
 
-  test("if it is older than the adapter", { todo: "journal/bugs/aedes-lists-no-older-sessions.md" }, async () => {
+  /** @param {string[]} clientIds */
+  async function storeWithoutAdapter(...clientIds) {
     const store = new Store();
     const plain = await store.newBroker();
     const port = await freePort();
     const server = createServer((socket) => plain.handle(socket)).listen(port, "127.0.0.1");
-    await resumes({ port }, "older").finally(() => [plain, server].forEach((each) => each.close()));
-    const adapted = await startBroker("home", store);
+    for (const clientId of clientIds) await resumes({ port }, clientId);
+    [plain, server].forEach((each) => each.close());
+    return store;
+  }
+
+  /** @param {string} clientId */
+  const hasRow = async (clientId) => (await site.twinlog("scan mqtt_sessions --json")).includes(`"${clientId}"`);
+
+  /** Waits until a clean start of a new ID does, or does not, write to disk. @param {boolean} leavesMark */
+  async function untilCleanStart(leavesMark) {
+    let clientId = "";
+    await until(async () => {
+      await startCleanElsewhere((clientId = randomUUID()));
+      return (await hasRow(clientId)) === leavesMark;
+    });
+    return clientId;
+  }
+
+  test("if it is older than the adapter", async () => {
+    const store = await storeWithoutAdapter("older", "untouched");
+    const adapted = await startBroker("old", store);
+    const stranger = await untilCleanStart(true);
+    adapted.stop();
     await startCleanElsewhere("older");
-    assert.equal(await resumes(adapted, "older"), false);
+    const again = await startBroker("old", store);
+    await until(async () => !(await hasRow(stranger)));
+    assert.deepEqual([await resumes(again, "older"), await resumes(again, "older")], [false, true]);
+    assert.equal(await resumes(again, "untouched"), true);
+    again.stop();
+  });
+
+  test("if it is older than the adapter, and was listed once", async () => {
+    const store = await storeWithoutAdapter("listed", "spared");
+    const many = Array.from({ length: 200 }, (_, number) => `${number}`.padEnd(200, "x"));
+    (await startBroker("old", store, () => ["listed", ...many, "spared"])).stop();
+    const adapted = await startBroker("old", store);
+    await untilCleanStart(false);
+    await startCleanElsewhere("listed");
+    assert.deepEqual([await resumes(adapted, "listed"), await resumes(adapted, "spared")], [false, true]);
   });
 });

@@ -4,6 +4,7 @@
 Usage: broker.py SOCKET PORT
 
 A device sends the line "CLIENT USER PASSWORD". The broker then repeats each line.
+It stores no sessions. docs/agent.md has the requests that a broker with sessions also needs.
 """
 
 import asyncio

@@ -64,11 +64,17 @@ export class Agent {
   #connections = new Map();
   /** Each sends the request of an admission that still has no answer. @type {Set<() => void>} */
   #admissions = new Set();
-  /** Each fails a confirmation that still has no answer. @type {Set<(error: Error) => void>} */
-  #confirmations = new Set();
+  /** Each fails another request that still has no answer. @type {Set<(error: Error) => void>} */
+  #requests = new Set();
+  #sessions;
+  #lostSocket = new AbortController();
 
-  /** @param {import("./types.js").Options} options */
-  constructor({ socket, warn = console.warn }) {
+  /**
+   * @param {import("./types.js").Options} options
+   * @param {{ report(lostSocket: AbortSignal): void, isStored(clientId: string): Promise<boolean> }} sessions
+   */
+  constructor({ socket, warn = console.warn }, sessions) {
+    this.#sessions = sessions;
     if (!socket) throw new TypeError("options.socket must be the path of the agent's socket");
     this.#link = new Link(socket, {
       warn,
@@ -106,19 +112,18 @@ export class Agent {
   }
 
   /**
-   * Says that the stale sessions of these brokers are gone. If it fails, the client must be refused.
-   * @param {Connection} connection
-   * @param {string[]} brokers
-   * @returns {Promise<void>}
+   * Sends a request that fails if the socket is lost.
+   * @param {Message} request
+   * @returns {Promise<Message>}
    */
-  confirmDiscarded(connection, brokers) {
+  request(request) {
     return new Promise((resolve, reject) => {
       if (!this.#link.isOpen) return reject(new Error("Twinlog's agent cannot be reached"));
-      this.#confirmations.add(reject);
-      this.#link.send({ op: "discarded", connection: connection.id, brokers }, (answer) => {
-        this.#confirmations.delete(reject);
+      this.#requests.add(reject);
+      this.#link.send(request, (answer) => {
+        this.#requests.delete(reject);
         if (answer.error) reject(new Refusal(answer.error));
-        else resolve();
+        else resolve(answer);
       });
     });
   }
@@ -133,17 +138,21 @@ export class Agent {
   /** The agent then releases whatever is left. */
   close() {
     this.#connections.forEach((connection) => clearTimeout(connection.retry));
+    this.#lostSocket.abort();
     this.#link.close();
   }
 
   #onLostSocket() {
+    this.#lostSocket.abort();
     // This only forgets the clients that have left.
     this.#admissions.forEach((send) => send());
-    this.#confirmations.forEach((fail) => fail(new Error("Twinlog's agent has gone")));
-    this.#confirmations.clear();
+    this.#requests.forEach((fail) => fail(new Error("Twinlog's agent has gone")));
+    this.#requests.clear();
   }
 
   #catchUp() {
+    this.#lostSocket = new AbortController();
+    this.#sessions.report(this.#lostSocket.signal);
     this.#connections.forEach((connection) => this.#resume(connection, 0));
     this.#admissions.forEach((send) => send());
   }
@@ -174,5 +183,15 @@ export class Agent {
     const connection = this.#connections.get(event.connection);
     if (event.event === "close") connection?.end(event.why, event.publish);
     else if (event.event === "rights") connection?.update(event);
+    else if (event.event === "audit") this.#audit(event.client, this.#lostSocket.signal);
+  }
+
+  /**
+   * @param {string} client
+   * @param {AbortSignal} lostSocket
+   */
+  async #audit(client, lostSocket) {
+    const stored = await this.#sessions.isStored(client).catch(() => true);
+    if (!lostSocket.aborted) this.#link.send({ op: "audited", client, stored });
   }
 }

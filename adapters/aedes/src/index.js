@@ -1,5 +1,6 @@
 import { Agent, Refusal } from "./agent.js";
-import { discardSession, joinStore, RESERVED_ID } from "./sessions.js";
+import { OlderSessions } from "./older-sessions.js";
+import { discardSession, hasEndedSession, joinStore, RESERVED_ID } from "./sessions.js";
 
 /**
  * @import { Aedes, Client } from "aedes"
@@ -10,6 +11,7 @@ import { discardSession, joinStore, RESERVED_ID } from "./sessions.js";
 /**
  * What the adapter uses of Aedes beyond its type declarations.
  * @typedef {Client & { subscriptions: Record<string, unknown> }} Subscriber
+ * @typedef {Aedes & { persistence: Persistence, clients: Record<string, Client | undefined> }} Broker
  */
 
 const UNAVAILABLE = 3;
@@ -19,8 +21,15 @@ const RETURN_CODES = { bad_id: 2, id_in_use: 2, bad_user: 4, limit: 5, will: 5 }
 
 /** @type {typeof import("./types.js").useTwinlog} */
 export function useTwinlog(broker, options) {
-  const agent = new Agent(options);
-  const admissions = new Admissions(broker, agent, options.timeoutMs ?? 15_000);
+  let onReported = () => {};
+  const agent = new Agent(options, {
+    report: async (lostSocket) => (await older.report(lostSocket)) && onReported(),
+    isStored: (clientId) => admissions.isStored(clientId),
+  });
+  /** @type {OlderSessions} */
+  const older = new OlderSessions(/** @type {Broker} */ (broker).persistence, agent, options);
+  /** @type {Admissions} */
+  const admissions = new Admissions(/** @type {Broker} */ (broker), agent, older, options.timeoutMs ?? 15_000);
   const { preConnect, authenticate, authorizePublish, authorizeSubscribe, authorizeForward } = broker;
   /** @type {WeakMap<Client, string | undefined>} */
   const wills = new WeakMap();
@@ -56,12 +65,15 @@ export function useTwinlog(broker, options) {
   // Messages may have been queued for a stored session before its rights changed.
   broker.authorizeForward = (client, packet) =>
     connections.get(client)?.subscribe.include(packet.topic) ? authorizeForward.call(broker, client, packet) : null;
+
+  return { ready: new Promise((resolve) => (onReported = resolve)) };
 }
 
 /** Ties Aedes's clients to the agent's connections. */
 class Admissions {
   #broker;
   #agent;
+  #older;
   #timeoutMs;
   /** The last admission in progress of each client ID. @type {Map<string, Promise<void>>} */
   #latest = new Map();
@@ -71,14 +83,14 @@ class Admissions {
   connections = new WeakMap();
 
   /**
-   * @param {Aedes} broker
+   * @param {Broker} broker
    * @param {Agent} agent
+   * @param {OlderSessions} older
    * @param {number} timeoutMs
    */
-  constructor(broker, agent, timeoutMs) {
-    this.#broker = /** @type {Aedes & { persistence: Persistence, clients: Record<string, Client | undefined> }} */ (
-      broker
-    );
+  constructor(broker, agent, older, timeoutMs) {
+    this.#broker = broker;
+    this.#older = older;
     this.#agent = agent;
     this.#timeoutMs = timeoutMs;
   }
@@ -106,6 +118,14 @@ class Admissions {
         if (this.#latest.get(client.id) === turn) this.#latest.delete(client.id);
       });
     });
+  }
+
+  /**
+   * A connection leaves its session behind, so it is looked for first.
+   * @param {string} id
+   */
+  async isStored(id) {
+    return this.#latest.has(id) || id in this.#broker.clients || hasEndedSession(this.#broker.persistence, { id });
   }
 
   /** @type {Admissions["admit"]} */
@@ -161,12 +181,13 @@ class Admissions {
    */
   async #discardIfStale(client, connection) {
     const store = this.#broker.persistence;
+    await this.#older.exist();
     const brokers = connection.staleOn.filter(await joinStore(store, connection.broker));
     if (brokers.length === 0) return;
     await this.#closeDisplaced(client);
     if (client.conn.destroyed || connection.endedBy) return;
     await discardSession(store, client);
-    await this.#agent.confirmDiscarded(connection, brokers);
+    await this.#agent.request({ op: "discarded", connection: connection.id, brokers });
   }
 
   /**

@@ -9,6 +9,7 @@
  * @property {(client: Owner) => Promise<{ topic: string }[]>} subscriptionsByClient
  * @property {(client: Owner, filters: string[]) => Promise<void>} removeSubscriptions
  * @property {(client: Owner) => Promise<void>} cleanSubscriptions
+ * @property {() => Promise<{ clientsCount: number }>} countOffline
  * @property {(client: Owner) => Promise<void>} [cleanIncoming]
  * @property {(client: Owner) => AsyncIterable<Packet>} outgoingStream
  * @property {(client: Owner, packet: Packet) => Promise<void>} outgoingUpdate
@@ -33,6 +34,38 @@ export async function joinStore(store, broker) {
     await store.addSubscriptions({ id: RESERVED_ID }, [{ topic: topicOf(broker), qos: 0 }]);
   }
   return (other) => other === broker || topics.has(topicOf(other));
+}
+
+/** The store has this subscription of the reserved ID once Twinlog knows of all its sessions. */
+const ALL_LISTED = `${RESERVED_ID}/sessions/listed`;
+
+/** @param {Persistence} store */
+export const noteAllListed = (store) => store.addSubscriptions({ id: RESERVED_ID }, [{ topic: ALL_LISTED, qos: 0 }]);
+
+/**
+ * Whether the store may have sessions from before the adapter. Aedes's stores can count their clients, but not list them.
+ * @param {Persistence} store
+ */
+export async function hasUnlistedSessions(store) {
+  const isNoted = async () =>
+    (await store.subscriptionsByClient({ id: RESERVED_ID })).some(({ topic }) => topic === ALL_LISTED);
+  if (await isNoted()) return false;
+  if ((await store.countOffline()).clientsCount === 0) await noteAllListed(store);
+  // Another broker may have found it empty meanwhile.
+  return !(await isNoted());
+}
+
+/**
+ * Whether a session that a clean start has ended is still there to be discarded.
+ * @param {Persistence} store
+ * @param {Owner} owner
+ */
+export async function hasEndedSession(store, owner) {
+  if ((await store.subscriptionsByClient(owner)).length > 0) return true;
+  for await (const queued of store.outgoingStream(owner)) if (queued) return true;
+  // No store says whether it has unreleased messages of QoS 2.
+  await store.cleanIncoming?.(owner);
+  return false;
 }
 
 /**

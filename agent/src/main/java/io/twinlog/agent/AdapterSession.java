@@ -50,6 +50,7 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
     private final TicketKey ticketKey;
     private final OpenConnections everyones;
     private final LineWriter out;
+    private final StoredSessions sessions;
     private final List<Device> devices = new ArrayList<>();
     private int openRequests;
     private boolean inputHasEnded;
@@ -60,6 +61,7 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
         this.ticketKey = ticketKey;
         this.everyones = everyones;
         this.out = new LineWriter(channel);
+        this.sessions = new StoredSessions(broker.sessionAudit(), clientId -> onThread(() -> out.write(Messages.audit(clientId))));
     }
 
     static void serve(Channel channel, Broker broker, TicketKey ticketKey, OpenConnections everyones) {
@@ -95,6 +97,16 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
             case Messages.Resume(String ticket) -> withDevice(id, device -> device.resume(ticket, id));
             case Messages.Release(String connection) -> release(id, connection);
             case Messages.Discarded(String connection, var others) -> confirmDiscarded(id, connection, others);
+            case Messages.Hello() -> answer(id, json -> json.writeStringField("broker", broker.name()));
+            case Messages.Stored(var clients, boolean isLast) ->
+                when(
+                        sessions.list(clients, isLast),
+                        isComplete -> answer(id, json -> json.writeBooleanField("complete", isComplete)),
+                        error -> answer(id, Messages.error("unavailable", null, error.getMessage())));
+            case Messages.Audited(String client, boolean isStored) -> {
+                sessions.onAnswer(client, isStored);
+                answer(id, json -> {});
+            }
         }
     }
 
@@ -193,6 +205,7 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        sessions.close();
         for (Device device : List.copyOf(devices)) {
             device.release(false, () -> {});
         }

@@ -45,6 +45,12 @@ final class Messages {
 
     record Resume(String ticket) implements Call {}
 
+    record Hello() implements Call {}
+
+    record Stored(List<String> clients, boolean isComplete) implements Call {}
+
+    record Audited(String client, boolean isStored) implements Call {}
+
     private Messages() {}
 
     static JsonNode idOf(Input line) {
@@ -73,7 +79,20 @@ final class Messages {
                                 .field("connection")
                                 .text(),
                         line.optional("brokers", names -> names.list(Input::text), List.of()));
-            default -> throw op.bad("expected admit, release, resume or discarded, found " + Failure.quote(op.text()));
+            case "hello" -> {
+                line.allowOnly(List.of("id", "op"));
+                yield new Hello();
+            }
+            case "stored" ->
+                new Stored(
+                        line.allowOnly(List.of("id", "op", "clients", "complete"))
+                                .optional("clients", ids -> ids.list(Input::text), List.of()),
+                        line.field("complete").bool());
+            case "audited" ->
+                new Audited(
+                        line.allowOnly(List.of("id", "op", "client", "stored")).field("client").text(),
+                        line.field("stored").bool());
+            default -> throw op.bad("expected admit, release, resume, discarded, hello, stored or audited, found " + Failure.quote(op.text()));
         };
     }
 
@@ -157,6 +176,13 @@ final class Messages {
             out.writeStringField("connection", connection.id());
             out.writeStringField("ticket", ticket);
             write(connection.login().computeRights(), out);
+        };
+    }
+
+    static Json.Output audit(String clientId) {
+        return out -> {
+            out.writeStringField("event", "audit");
+            out.writeStringField("client", clientId);
         };
     }
 

@@ -90,6 +90,7 @@ public final class Broker implements AutoCloseable {
     private final Policies policies;
     private final Logins logins;
     private final SessionAudit sessionAudit;
+    private final UnlistedSessions unlistedSessions;
     private final Consumer<String> refusals = warningsNowAndThen();
     private final AtomicBoolean isMakingTables = new AtomicBoolean();
     /** Replaced when the nodes have become another cluster, as after a restore. */
@@ -111,6 +112,7 @@ public final class Broker implements AutoCloseable {
         this.users = new Users(settings.tables, warningsNowAndThen());
         this.policies = new Policies(settings.tables, warningsNowAndThen());
         this.sessionAudit = new SessionAudit(this, settings.tables);
+        this.unlistedSessions = new UnlistedSessions(settings.tables);
         this.logins = new Logins(
                 names -> users.find(db, names),
                 users::latestRead,
@@ -150,7 +152,11 @@ public final class Broker implements AutoCloseable {
         return logins;
     }
 
-    /** For a broker whose stored sessions expire. */
+    UnlistedSessions unlistedSessions() {
+        return unlistedSessions;
+    }
+
+    /** For a broker whose stored sessions expire, or are older than its use of Twinlog. */
     public SessionAudit sessionAudit() {
         return sessionAudit;
     }
@@ -251,7 +257,8 @@ public final class Broker implements AutoCloseable {
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(withAdvice(error)))
                 .thenCompose(created -> watch(client))
                 .thenCompose(watching -> watching.list()
-                        .thenCompose(listed -> registry.openAsync())
+                        .thenCompose(listed -> unlistedSessions.read(client))
+.thenCompose(read -> registry.openAsync())
                         .thenApply(open -> new Attachment(
                                 open,
                                 new ConnectionCounts(client, open, tables, this::makeTablesAgain),
@@ -288,6 +295,7 @@ public final class Broker implements AutoCloseable {
                 news.watch(client, users),
                 news.watch(client, policies),
                 started.watch(),
+                unlistedSessions.watch(client),
                 // No subject is empty, so this one tells only of a drop.
                 new TableWatch(
                         client,

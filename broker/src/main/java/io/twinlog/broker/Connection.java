@@ -159,7 +159,7 @@ public final class Connection {
                         .thenCompose(placed -> Objects.requireNonNull(arrival))
                         .thenCompose(this::askForId)
                         .thenAccept(admitted -> {
-                            sessions = Sessions.holdersIn(admitted.result());
+                            sessions = Sessions.holdersIn(admitted.result()).withAll(sessions.current());
                             arrival = null;
                             displacedOn = admitted.displaced()
                                     .map(owner -> owner.broker().intern())
@@ -213,6 +213,7 @@ public final class Connection {
 
     private synchronized CompletableFuture<Admission> askForId(Arrival came) {
         requireWanted();
+        sessions = broker.unlistedSessions().holdersBesides(broker.name());
         Arrival ofUser = came.as(login.claimant());
         admission = request.takesOver()
                 ? ofUser.admitAsync(clientId(), arguments(), events)

@@ -16,7 +16,6 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
-import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
@@ -86,7 +85,7 @@ final class Kicks {
     }
 
     TableWatch watch() {
-        return new TableWatch(db, table, List.of(), this::onChange, () -> listUntilDone(0));
+        return new TableWatch(db, table, List.of(), this::onChange, () -> Rows.readUntilDone(db, this::list, 0));
     }
 
     private void onChange(WatchEvent.Change change) {
@@ -100,14 +99,6 @@ final class Kicks {
     /** Acts on every kick that is recorded. */
     CompletableFuture<?> list() {
         return Rows.list(db, Scan.of(table), this::note);
-    }
-
-    private void listUntilDone(int failures) {
-        var unused = list().whenComplete((done, error) -> {
-            if (error != null && !db.isClosed() && !Rows.is(error, ErrorCode.NO_SUCH_TABLE)) {
-                db.threads().backOff(failures, () -> listUntilDone(failures + 1));
-            }
-        });
     }
 
     private void note(Row kick) {

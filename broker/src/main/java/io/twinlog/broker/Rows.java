@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the readers of this module's tables share. */
@@ -34,6 +35,15 @@ final class Rows {
         return db.reads().scanAsync(scan).thenCompose(page -> {
             page.rows().forEach(each);
             return page.more() ? list(db, page.next(scan), each) : CompletableFuture.completedFuture(true);
+        });
+    }
+
+    /** Tries again after each failure, while the client and the table exist. */
+    static void readUntilDone(Twinlog db, Supplier<CompletableFuture<?>> read, int failures) {
+        var unused = read.get().whenComplete((done, error) -> {
+            if (error != null && !db.isClosed() && !is(error, ErrorCode.NO_SUCH_TABLE)) {
+                db.threads().backOff(failures, () -> readUntilDone(db, read, failures + 1));
+            }
         });
     }
 

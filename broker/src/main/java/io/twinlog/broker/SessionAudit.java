@@ -1,5 +1,6 @@
 package io.twinlog.broker;
 
+import static io.twinlog.broker.UnlistedSessions.ANY_CLIENT;
 import static io.twinlog.client.Columns.with;
 
 import io.twinlog.broker.Sessions.Holders;
@@ -12,10 +13,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import org.slf4j.LoggerFactory;
 
 /**
- * Brings {@link Sessions} in line with what one broker has stored, since its sessions also expire, or are lost with its files.
+ * Brings {@link Sessions} in line with what one broker has stored, since its sessions also expire, are lost with its files, or are
+ * older than its use of Twinlog.
  *
  * <p>It owns no ID, so it commits only if the row is still as it read it. An owner that finds its broker listed writes nothing, and
  * so would not stop a removal that is on its way. That is why the owner of an ID that is {@linkplain #isForgetting being forgotten}
@@ -25,6 +30,17 @@ public final class SessionAudit {
     private static final int PAGE_ROWS = 1000;
     private static final int BATCH_ROWS = 64;
     private static final long PAUSE_MILLIS = 250;
+
+    private static final long SHORTEST_REST_MILLIS = 60_000;
+
+    /** So each broker reads under 100 lasting rows a second on average, however many there are. */
+    private static final long REST_MILLIS_PER_ROW = 10;
+
+    /** One call of {@link #run} or {@link #forgetEnded}, with what it returns. */
+    @FunctionalInterface
+    public interface Pass {
+        long run() throws InterruptedException;
+    }
 
     private final Broker broker;
     private final String table;
@@ -40,36 +56,112 @@ public final class SessionAudit {
         return forgetting.contains(clientId);
     }
 
+    /** Runs a pass at once, and then again and again, until the thread is interrupted. */
+    public static void repeat(Pass pass) {
+        try {
+            for (long rest = 0, afterFailure = PAUSE_MILLIS; ; ) {
+                Thread.sleep(ThreadLocalRandom.current().nextLong(rest, 2 * rest + 1));
+                try {
+                    rest = Math.max(SHORTEST_REST_MILLIS, REST_MILLIS_PER_ROW * pass.run());
+                    afterFailure = rest;
+                } catch (RuntimeException failure) {
+                    rest = afterFailure;
+                    if (rest < SHORTEST_REST_MILLIS) {
+                        afterFailure = 2 * rest;
+                    } else if (!Thread.currentThread().isInterrupted()) {
+                        LoggerFactory.getLogger(SessionAudit.class)
+                                .warn("The records of stored sessions stay as they are for now: {}", failure.toString());
+                    }
+                }
+            }
+        } catch (InterruptedException brokerHasStopped) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /**
+     * Records sessions that the broker may have stored without an admission.
+     *
+     * @param isComplete whether all its sessions are now listed. Until then, a clean start of any ID leaves it a mark on disk
+     */
+    public void list(List<String> clientIds, boolean isComplete) {
+        List<String> keys = clientIds.stream()
+                .filter(clientId -> !clientId.equals(ANY_CLIENT) && Rows.fitsAKey(clientId))
+                .toList();
+        if (!isComplete || keys.size() > BATCH_ROWS) {
+            correct(List.of(ANY_CLIENT), clientId -> true);
+        }
+        correct(keys, clientId -> true);
+        if (isComplete) {
+            correct(List.of(ANY_CLIENT), clientId -> false);
+        }
+    }
+
     /**
      * Reads the whole table, at up to 4,000 rows a second. Call it now and then, once the broker has loaded its sessions.
      *
      * @param lasting the IDs whose sessions the broker keeps beyond their connections
      * @param isPresent whether the broker now has a session for an ID, or a connection that has asked for the ID
+     * @return the number of rows that needed no change
      */
-    public synchronized void run(Set<String> lasting, Predicate<String> isPresent) throws InterruptedException {
+    public long run(Set<String> lasting, Predicate<String> isPresent) throws InterruptedException {
+        Set<String> unlisted = new HashSet<>(lasting);
+        // The scan may take minutes, and clean starts must not pass a broker that has just joined by.
+        if (lasting.size() > BATCH_ROWS
+                && lasting.stream().filter(Rows::fitsAKey).limit(BATCH_ROWS).filter(this::isListed).count()
+                        < BATCH_ROWS / 2) {
+            list(List.of(), false);
+        }
+        long rows = forget(
+                (clientId, holders) -> {
+                    if (holders.has(broker.name())) {
+                        unlisted.remove(clientId);
+                    }
+                    return holders.has(broker.name());
+                },
+                isPresent);
+        list(List.copyOf(unlisted), true);
+        return rows;
+    }
+
+    private boolean isListed(String clientId) {
+        return broker.db()
+                .reads()
+                .get(table, with("client", clientId))
+                .filter(row -> Sessions.holdersIn(row).has(broker.name()))
+                .isPresent();
+    }
+
+    /** Like {@link #run}, for a broker that cannot list its sessions. It removes only the marks of clean starts that ended none. */
+    public long forgetEnded(Predicate<String> isPresent) throws InterruptedException {
+        return forget((clientId, holders) -> holders.isStaleOn(broker.name()), isPresent);
+    }
+
+    private synchronized long forget(BiPredicate<String, Holders> isCandidate, Predicate<String> isPresent)
+            throws InterruptedException {
         if (lastRunFinished) {
             forgetting.clear();
         }
         lastRunFinished = false;
-        Set<String> unlisted = new HashSet<>(lasting);
+        long kept = 0;
         for (Scan scan = Scan.of(table).limit(PAGE_ROWS); scan != null; ) {
             Page page = broker.db().reads().scan(scan);
             List<String> gone = new ArrayList<>();
             for (Row row : page.rows()) {
                 String clientId = row.getString("client");
-                if (Sessions.holdersIn(row).has(broker.name())) {
-                    unlisted.remove(clientId);
+                if (!clientId.equals(ANY_CLIENT) && isCandidate.test(clientId, Sessions.holdersIn(row))) {
                     gone.add(clientId);
                 }
             }
             gone.removeIf(isPresent);
             forgetting.addAll(gone);
             correct(gone, isPresent);
+            kept += page.rows().size() - gone.size();
             scan = page.more() ? page.next(scan) : null;
             Thread.sleep(page.more() ? PAUSE_MILLIS : 0);
         }
-        correct(unlisted.stream().filter(Rows::fitsAKey).toList(), clientId -> true);
         lastRunFinished = true;
+        return kept;
     }
 
     private void correct(List<String> clientIds, Predicate<String> isPresent) {

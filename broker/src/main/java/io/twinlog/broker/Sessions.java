@@ -42,13 +42,26 @@ final class Sessions {
         }
 
         boolean has(String broker) {
-            return current.contains(item(broker)) || stale.contains(item(broker));
+            return current.contains(item(broker)) || isStaleOn(broker);
+        }
+
+        boolean isStaleOn(String broker) {
+            return stale.contains(item(broker));
         }
 
         Holders with(String broker) {
-            Holders more = new Holders(new HashSet<>(current), stale);
-            more.current.add(item(broker));
-            return has(broker) ? this : more;
+            return withAll(Set.of(item(broker)));
+        }
+
+        /** A stale session stays so. */
+        Holders withAll(Set<String> items) {
+            if (items.isEmpty()) {
+ return this;
+ }
+            Holders more = new Holders(new HashSet<>(items), stale);
+            more.current.removeAll(stale);
+            more.current.addAll(current);
+            return more;
         }
 
         Holders without(String broker) {

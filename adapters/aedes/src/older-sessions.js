@@ -1,0 +1,94 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { backOffMs } from "./link.js";
+import { hasUnlistedSessions, joinStore, noteAllListed, RESERVED_ID } from "./sessions.js";
+
+/**
+ * @import { Agent } from "./agent.js"
+ * @import { Persistence } from "./sessions.js"
+ */
+
+/** A page stays under the agent's limit for a line, even if each character needs an escape. */
+const PAGE_CHARS = 32_768;
+
+/** The other brokers hear of a change within this time. */
+const NEWS_MS = 1000;
+
+/** Tells Twinlog of the sessions that Aedes stored before it had the adapter, or that there may be some. */
+export class OlderSessions {
+  #store;
+  #agent;
+  #options;
+  /** @type {Promise<boolean> | undefined} */
+  #exist;
+
+  /**
+   * @param {Persistence} store
+   * @param {Agent} agent
+   * @param {import("./types.js").Options} options
+   */
+  constructor(store, agent, options) {
+    this.#store = store;
+    this.#agent = agent;
+    this.#options = options;
+  }
+
+  /** Admissions wait for it, so that a new session is not taken for an older one. @returns {Promise<boolean>} */
+  exist() {
+    return (this.#exist ??= hasUnlistedSessions(this.#store).catch((error) => {
+      this.#exist = undefined;
+      throw error;
+    }));
+  }
+
+  /**
+   * Tries until it has succeeded, or the socket is lost.
+   * @param {AbortSignal} lostSocket
+   */
+  async report(lostSocket) {
+    const { warn = console.warn } = this.#options;
+    for (let failures = 0; !lostSocket.aborted; failures++) {
+      try {
+        if (!(await this.#reportOnce(lostSocket))) {
+          warn("Aedes has sessions from before Twinlog. Clean starts wait for a disk until storedClients lists them");
+        }
+        return true;
+      } catch (error) {
+        if (failures === 0 && !lostSocket.aborted) warn(`Twinlog has yet to hear of the stored sessions: ${error}`);
+        await sleep(4 * backOffMs(failures), undefined, { ref: false });
+      }
+    }
+    return false;
+  }
+
+  /**
+   * @param {AbortSignal} lostSocket
+   * @returns {Promise<boolean>} whether Twinlog knows of each session
+   */
+  async #reportOnce(lostSocket) {
+    /** @type {(clients: string[], complete: boolean) => ReturnType<Agent["request"]>} */
+    const send = (clients, complete) => {
+      lostSocket.throwIfAborted();
+      return this.#agent.request({ op: "stored", clients, complete });
+    };
+    const { storedClients } = this.#options;
+    if (((await this.exist()) && (await hasUnlistedSessions(this.#store))) || storedClients) {
+      // Those that share the store must know this broker's marks for their own.
+      await joinStore(this.#store, (await this.#agent.request({ op: "hello" })).broker);
+      await send([], false);
+      await sleep(NEWS_MS);
+      if (!storedClients) return false;
+    }
+    /** @type {string[]} */
+    let page = [];
+    let chars = 0;
+    for await (const id of (await storedClients?.()) ?? []) {
+      if (id !== RESERVED_ID) page.push(id);
+      if ((chars += id.length + 1) < PAGE_CHARS) continue;
+      await send(page, false);
+      [page, chars] = [[], 0];
+    }
+    if (!(await send(page, true)).complete) throw new Error("the list must be sent again");
+    if (storedClients) await noteAllListed(this.#store);
+    return true;
+  }
+}
