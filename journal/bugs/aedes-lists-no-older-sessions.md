@@ -1,11 +1,23 @@
 # No clean start ends a session that Aedes stored before it had the adapter
 
-This is open.
-
 **How it showed.** A device stored a session on a plain Aedes, whose store outlasted it. Aedes came back with the adapter. The device made a clean start on a broker with another store, returned, and was given its old session. A device that had first resumed its session through the adapter was rightly given none.
 
-**Cause.** A clean start marks only the brokers that `mqtt_sessions` lists, and leaves no trace if there is no row. Artemis lists its older sessions in a `SessionAudit`. The agent has no request for that, so Aedes is listed only by an admission.
+**Cause.** A clean start marks only the brokers that `mqtt_sessions` lists, and leaves no trace if there is no row. The agent had no way to list older sessions. Artemis had one, its `SessionAudit`, but first ran it a minute or two after its start.
 
-**Options.** Discarding every session that is not listed would lose the messages of devices that made no clean start. The adapter could send its IDs to an audit in the agent, which needs a new request and a way to list each store's clients.
+**Fix.** A broker that has not listed its sessions says so in the row of the empty client ID. Every broker watches that row, and counts those that it names as holders of every ID. So a clean start marks them, and the rest works as before.
+The agent's request `stored` sets that state, or lists IDs and ends it, through `SessionAudit.list`. The adapter counts the store's clients at its first start, and notes in the store if there were none. An audit asks the adapter about each mark, and removes those that ended no session, so that made-up IDs do not fill the table.
+Artemis now audits as it starts, and names itself in that row while it lists many sessions.
 
-**Test.** The case marked `todo` in `adapters/test/stored-sessions.test.js`.
+**Options that lost.**
+
+| option | why not |
+| --- | --- |
+| List each store's clients | By their sources, `getClientList` takes one topic in the stores for memory, Level and Redis, and Redis's keeps its connection private. Only MongoDB's lists all. So a list is the option `storedClients`, which saves time and is not needed for a right answer |
+| Discard each session that is not listed | It loses the messages of devices that made no clean start |
+| Record every clean start | Each would wait for a disk, in every fleet, for ever |
+| Read the empty ID's row in each admission | One more step on one hot key, for ever. It would only move the moment at which a broker has joined by the watch's delay |
+
+**Cost.** One more watch for each broker. While a broker is named in that row, a clean start elsewhere waits for a disk commit, unless the ID already has the mark. That was not timed.
+A clean start from before the broker first joined is still unknown to it, since nobody had a reason to record it.
+
+**Test.** The last two cases of `adapters/test/stored-sessions.test.js`, with real agents and Aedes.

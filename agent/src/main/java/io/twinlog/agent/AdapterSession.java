@@ -61,7 +61,8 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
         this.ticketKey = ticketKey;
         this.everyones = everyones;
         this.out = new LineWriter(channel);
-        this.sessions = new StoredSessions(broker.sessionAudit(), clientId -> onThread(() -> out.write(Messages.audit(clientId))));
+        this.sessions = new StoredSessions(
+                broker.sessionAudit(), clientId -> onThread(() -> out.write(Messages.audit(clientId))));
     }
 
     static void serve(Channel channel, Broker broker, TicketKey ticketKey, OpenConnections everyones) {

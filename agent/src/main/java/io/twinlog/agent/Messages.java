@@ -90,9 +90,13 @@ final class Messages {
                         line.field("complete").bool());
             case "audited" ->
                 new Audited(
-                        line.allowOnly(List.of("id", "op", "client", "stored")).field("client").text(),
+                        line.allowOnly(List.of("id", "op", "client", "stored"))
+                                .field("client")
+                                .text(),
                         line.field("stored").bool());
-            default -> throw op.bad("expected admit, release, resume, discarded, hello, stored or audited, found " + Failure.quote(op.text()));
+            default ->
+                throw op.bad("expected admit, release, resume, discarded, hello, stored or audited, found "
+                        + Failure.quote(op.text()));
         };
     }
 

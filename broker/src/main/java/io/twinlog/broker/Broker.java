@@ -258,7 +258,7 @@ public final class Broker implements AutoCloseable {
                 .thenCompose(created -> watch(client))
                 .thenCompose(watching -> watching.list()
                         .thenCompose(listed -> unlistedSessions.read(client))
-.thenCompose(read -> registry.openAsync())
+                        .thenCompose(read -> registry.openAsync())
                         .thenApply(open -> new Attachment(
                                 open,
                                 new ConnectionCounts(client, open, tables, this::makeTablesAgain),

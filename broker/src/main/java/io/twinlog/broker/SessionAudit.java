@@ -70,7 +70,9 @@ public final class SessionAudit {
                         afterFailure = 2 * rest;
                     } else if (!Thread.currentThread().isInterrupted()) {
                         LoggerFactory.getLogger(SessionAudit.class)
-                                .warn("The records of stored sessions stay as they are for now: {}", failure.toString());
+                                .warn(
+                                        "The records of stored sessions stay as they are for now: {}",
+                                        failure.toString());
                     }
                 }
             }
@@ -108,7 +110,11 @@ public final class SessionAudit {
         Set<String> unlisted = new HashSet<>(lasting);
         // The scan may take minutes, and clean starts must not pass a broker that has just joined by.
         if (lasting.size() > BATCH_ROWS
-                && lasting.stream().filter(Rows::fitsAKey).limit(BATCH_ROWS).filter(this::isListed).count()
+                && lasting.stream()
+                                .filter(Rows::fitsAKey)
+                                .limit(BATCH_ROWS)
+                                .filter(this::isListed)
+                                .count()
                         < BATCH_ROWS / 2) {
             list(List.of(), false);
         }

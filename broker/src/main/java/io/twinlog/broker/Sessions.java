@@ -56,8 +56,8 @@ final class Sessions {
         /** A stale session stays so. */
         Holders withAll(Set<String> items) {
             if (items.isEmpty()) {
- return this;
- }
+                return this;
+            }
             Holders more = new Holders(new HashSet<>(items), stale);
             more.current.removeAll(stale);
             more.current.addAll(current);
