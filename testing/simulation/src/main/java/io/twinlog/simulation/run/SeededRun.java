@@ -25,6 +25,7 @@ import io.twinlog.simulation.faults.Rollbacks;
 import io.twinlog.simulation.faults.Upgrades;
 import io.twinlog.simulation.schema.ExpiringRows;
 import io.twinlog.simulation.schema.KeyedWrites;
+import io.twinlog.simulation.schema.LinkedRows;
 import io.twinlog.simulation.schema.SchemaChurn;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.Trace;
@@ -68,6 +69,7 @@ public final class SeededRun {
     private final SchemaChurn churn;
     private final @Nullable Brokers brokers;
     private final @Nullable KeyedWrites keyedWrites;
+    private final @Nullable LinkedRows linkedRows;
     private final @Nullable ExpiringRows expiringRows;
     private final @Nullable ContinuousBackup backup;
 
@@ -107,6 +109,7 @@ public final class SeededRun {
         brokers = hasBrokers(seed) ? new Brokers(cluster, dice.fork(), bursts) : null;
         expiringRows = hasExpiry(seed) ? new ExpiringRows(cluster, bursts, dice.fork()) : null;
         keyedWrites = hasExpiry(seed) ? new KeyedWrites(cluster, bursts, dice.fork()) : null;
+        linkedRows = hasLinkedRows(seed) ? new LinkedRows(cluster, bursts, dice.fork()) : null;
         backup = hasBackup(seed)
                 ? new ContinuousBackup(
                         cluster, () -> churns || !changeRetention(seed).equals(ChangeRetention.DEFAULT))
@@ -131,6 +134,11 @@ public final class SeededRun {
     /** Another seed in eight has rows that expire, and keyed requests, which rest on them. */
     static boolean hasExpiry(long seed) {
         return seed % 8 == 1;
+    }
+
+    /** Another has transactions that read ahead. */
+    static boolean hasLinkedRows(long seed) {
+        return seed % 8 == 7;
     }
 
     /** Another goes on with a careless operator. */
@@ -301,6 +309,9 @@ public final class SeededRun {
         }
         if (keyedWrites != null) {
             keyedWrites.finish();
+        }
+        if (linkedRows != null) {
+            linkedRows.finish();
         }
         if (expiringRows != null) {
             expiringRows.check();

@@ -94,9 +94,7 @@ public final class KeyedWrites {
 
     private void judge(int request, Result result, RowStep own, RowStep shared, Throwable error) {
         if (error != null) {
-            boolean fair = TwinlogException.unwrap(error) instanceof TwinlogException failure
-                    && (failure.code().retryable() || failure instanceof TwinlogException.UnknownOutcome);
-            if (!fair) {
+            if (!Model.mayComeFromFaults(TwinlogException.unwrap(error))) {
                 throw new AssertionError("keys: a request failed for good", error);
             }
             return;

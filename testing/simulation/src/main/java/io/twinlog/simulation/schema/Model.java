@@ -1,5 +1,6 @@
 package io.twinlog.simulation.schema;
 
+import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.Index;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -165,5 +166,10 @@ final class Model {
     private NavigableMap<Long, Item> table() {
         expect(true, exists, "whether the table exists");
         return rows;
+    }
+
+    static boolean mayComeFromFaults(Throwable error) {
+        return error instanceof TwinlogException failure
+                && (failure.code().retryable() || failure instanceof TwinlogException.UnknownOutcome);
     }
 }

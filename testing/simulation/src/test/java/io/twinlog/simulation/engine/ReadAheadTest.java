@@ -13,6 +13,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.simulation.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -162,6 +163,40 @@ class ReadAheadTest extends EngineScenario {
 
         assertThat(many(LESSONS, _ -> countAt("x", "left", MEMORY))).containsOnly(2L);
         assertThat(wasReadAhead).isTrue();
+    }
+
+    @Test
+    void aNodeThatHasMissedARenamingBringsNoRowOfAnotherKey() {
+        SimulatedNode behind = follower();
+        db = cluster.connect(options -> options.readFrom(List.of(behind.seat().address())));
+        teach(MEMORY);
+        cluster.isolate(List.of(behind));
+        await(db.tables().changeAsync(LINKS, TableChange.NONE.rename("left", "former")));
+        await(db.tables().changeAsync(LINKS, TableChange.NONE.rename("right", "left")));
+
+        List<String> askedAndGot = new ArrayList<>();
+        await(allOf(many(4, _ -> db.transactAsync(tx -> tx.getAsync(LINKS, id("x")).thenCompose(link -> {
+            String asked = link.orElseThrow().getString("left");
+            return tx.getAsync(MEMORY, id(asked))
+                    .thenAccept(got -> askedAndGot.add(asked + got.orElseThrow().getString("id")));
+        })))));
+        assertThat(askedAndGot).contains("bb").isSubsetOf("aa", "bb");
+    }
+
+    @Test
+    void aRowWithADroppedColumnTeachesToo() {
+        await(db.tables().changeAsync(LINKS, TableChange.NONE.drop("right")));
+        teach(MEMORY);
+    }
+
+    @Test
+    void aFunctionThatThrowsOnAnOutdatedRowRunsAgain() {
+        teach(MEMORY);
+        long seen = follow("x", (tx, _) -> increment(db, attempts == 1 ? "a" : "b", MEMORY)
+                .thenCompose(_ -> tx.getAsync(MEMORY, id("a")))
+                .thenApply(row -> row.map(found -> found.getLong("count")).filter(count -> count > 1).orElseThrow()));
+        assertThat(seen).isEqualTo(2);
+        assertThat(attempts).isEqualTo(2);
     }
 
     /** Each transaction counts in the row that the link names, and turns the link to the other. */

@@ -14,6 +14,11 @@ import org.junit.jupiter.api.Test;
 /** Further seeds of the kinds that only some seeds are. {@code -Dfeature.seeds=N} runs more. */
 class FeatureSeedsTest {
     @Test
+    void seedsWithLinkedRowsPassAndCommitWhatWasReadAhead() {
+        assertPassAndReach(SeededRun::hasLinkedRows, SeedCoverage.MEMORY_ROW_READ_AHEAD, SeedCoverage.DISK_ROW_READ_AHEAD);
+    }
+
+    @Test
     void noClientIdStaysLiveTwiceAndNoRightfulDeviceIsDropped() {
         assertPassAndReach(SeededRun::hasBrokers, Loss.DISPLACED, Loss.CLOSED, SeedCoverage.DEVICE_RESTORED);
     }
