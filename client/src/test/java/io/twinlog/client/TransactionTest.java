@@ -13,13 +13,17 @@ import io.twinlog.protocol.program.Step;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionTest extends ScriptedTest {
     private int attempts;
 
-    private CompletableFuture<Committed<Integer>> readThenWrite(String table) {
+    private CompletableFuture<Committed<Integer>> readThenWrite(String table, boolean locks) {
         return cluster.connect().transactAsync(tx -> {
-            tx.takeLocks();
+            if (locks) {
+                tx.takeLocks();
+            }
             attempts++;
             return tx.getAsync(table, KEY).thenApply(row -> {
                 tx.put(table, KEY);
@@ -59,7 +63,7 @@ class TransactionTest extends ScriptedTest {
 
     @Test
     void writesTravelWithTheCommit() {
-        CompletableFuture<Committed<Integer>> outcome = readThenWrite("memory");
+        CompletableFuture<Committed<Integer>> outcome = readThenWrite("memory", true);
         cluster.nextCall().done(1);
         Received commit = cluster.nextCall();
         assertThat(part(commit).ending()).isEqualTo(Ending.COMMIT);
@@ -72,7 +76,6 @@ class TransactionTest extends ScriptedTest {
     @Test
     void aConditionCannotBeAddedToAWriteThatHasLeft() {
         CompletableFuture<Committed<RowStep>> outcome = cluster.connect().transactAsync(tx -> {
-            tx.takeLocks();
             RowStep write = tx.put("memory", KEY);
             return tx.getAsync("memory", KEY).thenApply(row -> write.expect(KEY));
         });
@@ -83,7 +86,7 @@ class TransactionTest extends ScriptedTest {
 
     @Test
     void aRetryKeepsItsAgeAndTakesANewId() {
-        CompletableFuture<Committed<Integer>> outcome = readThenWrite("memory");
+        CompletableFuture<Committed<Integer>> outcome = readThenWrite("memory", true);
         Received first = cluster.nextCall();
         cluster.pass(30);
         first.fail(ErrorCode.CONFLICT);
@@ -119,7 +122,6 @@ class TransactionTest extends ScriptedTest {
     @Test
     void aFunctionThatSwallowsAnErrorStillDoesNotCommit() {
         CompletableFuture<Committed<Boolean>> outcome = cluster.connect().transactAsync(tx -> {
-            tx.takeLocks();
             tx.insert("memory", KEY);
             return tx.getAsync("memory", KEY).handle((row, error) -> true);
         });
@@ -130,7 +132,7 @@ class TransactionTest extends ScriptedTest {
 
     @Test
     void anErasedCommitIsRunAgainIfItWroteToDisk() {
-        CompletableFuture<Committed<Integer>> outcome = readThenWrite("disk");
+        CompletableFuture<Committed<Integer>> outcome = readThenWrite("disk", true);
         cluster.nextCall().done(1);
         cluster.nextCall().fail(ErrorCode.ERASED);
         cluster.nextCall().done(1);
@@ -138,17 +140,19 @@ class TransactionTest extends ScriptedTest {
         assertThat(cluster.outcome(outcome).value()).isEqualTo(2);
     }
 
-    @Test
-    void anErasedCommitToMemoryIsReported() {
-        CompletableFuture<Committed<Integer>> outcome = readThenWrite("memory");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anErasedCommitToMemoryIsReported(boolean locks) {
+        CompletableFuture<Committed<Integer>> outcome = readThenWrite("memory", locks);
         cluster.nextCall().done(1);
         cluster.nextCall().fail(ErrorCode.ERASED);
         assertThat(failure(outcome)).isInstanceOf(TwinlogException.Erased.class);
     }
 
-    @Test
-    void aCommitWithNoAnswerIsAskedAboutAndNeverRunAgain() {
-        CompletableFuture<Committed<Integer>> outcome = readThenWrite("disk");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCommitWithNoAnswerIsAskedAboutAndNeverRunAgain(boolean locks) {
+        CompletableFuture<Committed<Integer>> outcome = readThenWrite("disk", locks);
         cluster.nextCall().done(1);
         Received commit = cluster.nextCall();
         cluster.kill(ScriptedCluster.A);

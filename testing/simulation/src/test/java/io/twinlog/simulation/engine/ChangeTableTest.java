@@ -51,16 +51,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeTableTest extends EngineScenario {
-    /** The change log keeps former names, so it must soon be empty. */
-    @Override
-    EngineSettings settings() {
-        return EngineSettings.DEFAULT.with(new ChangeRetention(Duration.ofSeconds(1), 1 << 30));
-    }
-
     private static final TableChange ADD_TIER = NONE.add("tier", INT64, Value.of(7));
+
+    private EngineSettings settings = EngineSettings.DEFAULT;
 
     /** The place of {@link #db} among the cluster's clients. */
     private int client;
+
+    @Override
+    EngineSettings settings() {
+        return settings;
+    }
 
     @Override
     SimulatedClient process() {
@@ -374,7 +375,7 @@ class ChangeTableTest extends EngineScenario {
     @ParameterizedTest
     @ValueSource(ints = {4, 5})
     void andThoughNoNodeAnswersForAWhile(int level) {
-        restartWith(3, level);
+        restartWithAShortChangeLog(level);
         assertThat(answerWhoseNamesAreOutOfReach(3 * SECOND, true).getLong("count"))
                 .isOne();
     }
@@ -388,10 +389,26 @@ class ChangeTableTest extends EngineScenario {
     @ParameterizedTest
     @ValueSource(ints = {4, 5})
     void butIsUnreadableIfTheLockManagerHasForgottenThemToo(int level) {
-        restartWith(3, level);
+        restartWithAShortChangeLog(level);
         Row row = answerWhoseNamesAreOutOfReach(70 * SECOND, true);
 
         assertThatThrownBy(() -> row.getLong("count")).hasMessageContaining("its rows cannot be read");
+    }
+
+    /** A restarted node knows former names for as long as its change log has their commits. */
+    private void restartWithAShortChangeLog(int level) {
+        settings = settings.with(new ChangeRetention(Duration.ofSeconds(1), 1 << 30));
+        restartWith(3, level);
+    }
+
+    @Test
+    void withTheDefaultChangeLogARestartedLockManagerStillKnowsThem() {
+        putOneAndAHundredCents();
+        Row row = lostAnswer(MEMORY, () -> {
+            giveCentsTheNameOfCount(cluster.connect());
+            passTheLeadToARestartedNode();
+        });
+        assertThat(row.getLong("count")).isOne();
     }
 
     /** Every node freezes when the client first asks for the names. It need not if the lock manager knows them. */

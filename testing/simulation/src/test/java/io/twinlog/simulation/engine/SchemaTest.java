@@ -22,6 +22,11 @@ import io.twinlog.protocol.Version;
 import io.twinlog.simulation.world.Time;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.function.Predicate;
+import io.twinlog.ports.StoreKeys;
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.transactions.state.ChangeLog;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -34,14 +39,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables and indexes that come and go while they are in use. */
 class SchemaTest extends EngineScenario {
-    /** The change log keeps a note of each commit, so it must soon be empty. */
-    @Override
-    EngineSettings settings() {
-        return EngineSettings.DEFAULT.with(new ChangeRetention(Duration.ofSeconds(1), 1 << 30));
-    }
-
     private static final IndexDefinition BY_COUNT = new IndexDefinition("by_count", List.of("count"), false);
     private static final IndexDefinition UNIQUE = new IndexDefinition("by_count", List.of("count"), true);
+
+    private EngineSettings settings = EngineSettings.DEFAULT;
+
+    @Override
+    EngineSettings settings() {
+        return settings;
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {MEMORY, DISK})
@@ -63,9 +69,20 @@ class SchemaTest extends EngineScenario {
     }
 
     @Test
-    void aDroppedDiskTableLeavesNothingInTheStore() {
+    void aDroppedDiskTableLeavesOnlyItsNamesAndTheNotesOfItsCommitsInTheStore() {
+        assertThatADropLeavesNoKey(key -> !isNoteOfCommit(key) && !isFormerDefinition(key));
+    }
+
+    @Test
+    void andNothingOnceTheChangeLogHasPassedIt() {
+        settings = settings.with(new ChangeRetention(Duration.ofSeconds(1), 1 << 30));
+        restartWith(3, FeatureLevel.HIGHEST);
+        assertThatADropLeavesNoKey(_ -> true);
+    }
+
+    private void assertThatADropLeavesNoKey(Predicate<byte[]> counts) {
         cluster.runFor(3 * SECOND);
-        int before = manager().tableDisk().rows().size();
+        long before = manager().tableDisk().rows().keySet().stream().filter(counts).count();
         await(db.tables().createIndexAsync(DISK, BY_COUNT));
         load(100, (steps, number) -> steps.put(DISK, row(numbered(number), number)));
 
@@ -73,7 +90,15 @@ class SchemaTest extends EngineScenario {
         cluster.runFor(3 * SECOND);
 
         // The row that held its definition goes too.
-        cluster.nodes().forEach(node -> assertThat(node.tableDisk().rows()).hasSize(before - 1));
+        cluster.nodes().forEach(node -> assertThat(node.tableDisk().rows().keySet().stream().filter(counts).count()).isEqualTo(before - 1));
+    }
+
+    private static boolean isNoteOfCommit(byte[] key) {
+        return key[0] == StoreKeys.CHANGES && ByteBuffer.wrap(key).getInt(1 + Integer.BYTES) == ChangeLog.COMMITS;
+    }
+
+    private static boolean isFormerDefinition(byte[] key) {
+        return key[0] == StoreKeys.ENGINE && key[1] == 'p';
     }
 
     @Test
