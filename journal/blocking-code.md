@@ -16,7 +16,7 @@ This follows [checked reads](checked-reads.md). The load is the wave as `transac
 No call failed and no answer was wrong in the first and last rows. The runs at 90,000 and 120,000 were cut short before the final audit.
 
 At 120,000 the median stays at 4 to 6 ms, but the hottest ID falls behind until its calls fill the driver's limit on open calls. With eight event threads in a trial build, p99 stayed at 11 to 14 ms for 16 s, and that ID still lost a tenth of a second in each.
-Its holders' users often change while they wait, so the next step would be to check their earlier reads at the grant *without* locking them. That needs a new kind of part in the protocol.
+Its holders' users often change while they wait. [Checks at the grant](#checks-at-the-grant) came after these runs.
 After a cold start the median is back under 11 ms within 7 or 8 s. The rest of the time is probably that ID's backlog.
 
 ## The roofline
@@ -40,7 +40,7 @@ Its 210 releases mostly come too late, and need no turn at all.
 | When a turn takes over 50 ms, a client queues one transaction at a time | A busy user changes during a long wait. Each such failure wasted a turn, which made the waits longer |
 
 Reading ahead changes no promise. The function gets the result only if it asks for the same read with the same values, and the commit checks it like any other.
-If the joined read fails, or takes half of the time that is left, the read that was asked for is made alone. Under locks only memory tables are read ahead, since a disk may hang.
+If the joined read fails, or takes half of the time that is left, the read that was asked for is made alone. With the lock of a busy row only memory tables are read ahead, since a disk may hang.
 
 Second attempts had also been how a client found that its follower was cut off. It now leaves a node whose answers are a second behind the lock manager's.
 
@@ -67,6 +67,23 @@ The hottest ID was studied in the simulator, with three nodes, 40 clients and it
 
 The check at the grant was then removed. Without it the 287 is 230, and the 197 is 158. Without the limit of one at a time, the 197 was 96. Fewer entries help the row because only two small ones may be on their way, and the holder's had to wait for a place.
 
+## Checks at the grant
+
+A part can now lock one step alone. The waiter's earlier reads travel with it, and are checked without locks each time that it is woken. One whose user has changed fails there, and the row goes straight to the next.
+The same simulation was run again on cfc82b9d, one run of 4 s for each figure. 385 admissions a second are offered.
+
+| each on top of the last | 1 ms | 1.3 ms | 1.8 ms | p50 / p99 at 1 ms |
+| --- | --- | --- | --- | --- |
+| Before | 328 | 233 | 158 | 571 / 1,972 ms |
+| The check, and no reading ahead in third attempts | 376 | 291 | 191 | 183 / 1,311 |
+| A failed check joins the queue again, up to four times, before it locks everything | 383 | 316 | 223 | 51 / 431 |
+
+An attempt that locks everything keeps its first age, so it wounds the holder and wastes a turn. That is why the last row gains.
+
+The check did not make the two older remedies needless. At 1.8 ms the 223 fell to 207 without running again after a long wait in the client, to 181 without going one at a time, and to 170 without both.
+
+The floor is four messages a turn: two for the log and two for the client. That allows about 385 a second at 1.3 ms and 280 at 1.8, so the row is at four fifths of it. Only showing the next holder an uncommitted row could pass it.
+
 ## What lost
 
 | idea | result |
@@ -85,4 +102,4 @@ The four trials on batching were switches in a build that is not in this history
 
 ## Tests
 
-`ReadAheadTest` and `HotRowTest`. The simulator's seeds make too few transactions of one shape to rely on for reading ahead.
+`ReadAheadTest` and `HotRowTest`. One in eight of the simulator's seeds reads ahead too (`LinkedRows`).

@@ -11,6 +11,7 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.program.Step;
+import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -40,6 +41,9 @@ final class Attempt {
 
     /** A second attempt of so few trips may read from the lock manager, though each then takes a round of the log. */
     private static final int FEW_TRIPS = 2;
+
+    /** So often it may join a row's queue again. After that it locks all that it reads, which costs the row's holder its turn. */
+    private static final int MOST_FAILED_GRANTS = 4;
 
     private static final byte[] NO_RESULTS = {};
 
@@ -84,6 +88,7 @@ final class Attempt {
 
     private TurnLine.@Nullable Turn longTurn;
     private int lockedSteps;
+    private int failedGrants;
 
     Attempt(Calls calls, Call.Terms terms, OpenTransactions.Ticket ticket, long age, Mode mode) {
         this.ticket = ticket;
@@ -103,6 +108,7 @@ final class Attempt {
         following.turn = turn;
         following.contended = contended;
         following.isLong = isLong;
+        following.failedGrants = failedGrants;
         following.readsFromManager = next == Mode.CURRENT && tripCount <= FEW_TRIPS && hasManyCallers();
         return following;
     }
@@ -154,9 +160,6 @@ final class Attempt {
 
     /** @param writeCount how many of the piece's steps are quiet writes that come before its read */
     CompletableFuture<Result> read(Piece piece, int writeCount) {
-        if (mode == Mode.LOCKED) {
-            return readUnderLocks(piece);
-        }
         List<Step> writes = piece.steps().subList(0, writeCount);
         List<Step> reads = piece.steps().subList(writeCount, piece.steps().size());
         if (!isFree(piece)
@@ -274,38 +277,35 @@ final class Attempt {
 
     /**
      * Locks this read alone, so that those who want the row queue for it while they hold nothing else. They queue in the order
-     * of arrival: by their first age, a late one would wound the holder.
+     * of arrival: by their first age, a late one would wound the holder. The earlier reads are checked as the lock is granted, so
+     * that an attempt which can no longer commit does not take up the row's time.
      */
     private CompletableFuture<Result> readHotRow(List<Step> writes, Piece read) {
-        ReadAhead.Trip trip = new ReadAhead.Trip(read, this::isInMemory);
-        return unlessReadAheadFailed(trip, trips(client.steadyMicros()).send(Ending.CONTINUE, trip.toSend()))
-                .exceptionallyCompose(error -> judge(TwinlogException.unwrap(error)))
+        boolean mayAddReads = read.steps().size() == 1 && client.catalog.protocolVersion() >= Wire.RELEASE_0_6_VERSION;
+        boolean checks = mayAddReads && hasRead && locked == null && heldWrites.isEmpty() && steps <= FEW_PIECES;
+        ReadAhead.Trip trip = new ReadAhead.Trip(read, table -> mayAddReads && isInMemory(table));
+        Piece sent;
+        try {
+            sent = checks ? client.pieces.chain(unchecked, trip.toSend()) : trip.toSend();
+        } catch (TwinlogException pastALimit) {
+            return judge(pastALimit);
+        }
+        return trips(client.steadyMicros())
+                .send(mayAddReads ? Ending.CONTINUE_WITH_ONE_STEP_LOCKED : Ending.CONTINUE, sent)
+                .exceptionallyCompose(thrown -> judgeHotRead(trip, checks, TwinlogException.unwrap(thrown)))
                 .thenApply(result -> onAnswer(trip, writes, read, result));
     }
 
-    /** What is read ahead is locked too, so it holds until the attempt writes or loses its locks. */
-    private CompletableFuture<Result> readUnderLocks(Piece read) {
-        Result ahead = takeReadAhead(read);
-        if (ahead != null) {
-            return answered(ahead);
-        }
-        ReadAhead.Trip trip = new ReadAhead.Trip(read, this::isInMemory);
-        return unlessReadAheadFailed(trip, underLocks(Ending.CONTINUE, trip.toSend()))
-                .thenApply(result -> {
-                    lastTrip = trip;
-                    return trip.onAnswer(result, client.timing.now());
-                });
-    }
-
-    private CompletableFuture<Result> unlessReadAheadFailed(ReadAhead.Trip trip, CompletableFuture<Result> answer) {
-        return answer.exceptionallyCompose(thrown -> {
-            Throwable error = TwinlogException.unwrap(thrown);
-            if (trip.readsAhead() && error instanceof TwinlogException failure && mayComeFromReadingAhead(failure)) {
+    private CompletableFuture<Result> judgeHotRead(ReadAhead.Trip trip, boolean checked, Throwable thrown) {
+        if (thrown instanceof TwinlogException error) {
+            if (trip.readsAhead() && mayComeFromReadingAhead(error)) {
                 trip.onFailure();
-                return runAgain(Mode.LOCKED, failure.epoch(), failure.getMessage());
+                return runAgain(Mode.LOCKED, error.epoch(), error.getMessage());
+            } else if (checked && error.code() == ErrorCode.CONFLICT && failedGrants++ < MOST_FAILED_GRANTS) {
+                return runAgain(Mode.CURRENT, error.epoch(), error.getMessage());
             }
-            return CompletableFuture.failedFuture(error);
-        });
+        }
+        return judge(thrown);
     }
 
     private boolean mayComeFromReadingAhead(TwinlogException error) {

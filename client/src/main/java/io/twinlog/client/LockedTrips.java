@@ -51,7 +51,7 @@ final class LockedTrips {
         Command part = new Command.Part(id, age, first, ending, statement.inline(), piece.arguments());
         return calls.call(part, statement, ending == Ending.COMMIT && !footprint.isEmpty(), first ? firstTerms : terms)
                 .whenComplete((result, error) -> {
-                    if (error == null && ending == Ending.CONTINUE) {
+                    if (error == null && ending.continues()) {
                         rest();
                     } else if (error instanceof TwinlogException failure && leavesLocks(failure, first)) {
                         release();

@@ -37,7 +37,16 @@ public sealed interface Command {
         CONTINUE,
         COMMIT,
         /** Succeeds only if the transaction still held its locks, that is, if all that it read was true together. */
-        ROLL_BACK
+        ROLL_BACK,
+        /**
+         * Goes on like {@link #CONTINUE}, but locks only for the first step after the program's last check. Its other steps wait for
+         * nobody, and a later part must check them. It may not write. From protocol version 5.
+         */
+        CONTINUE_WITH_ONE_STEP_LOCKED;
+
+        public boolean continues() {
+            return this != COMMIT && this != ROLL_BACK;
+        }
     }
 
     /**

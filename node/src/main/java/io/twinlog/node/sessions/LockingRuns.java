@@ -43,7 +43,9 @@ final class LockingRuns {
         }
         LockingTransaction transaction = worker.transactions.of(call, manager.locks(), tools, nowNanos);
         transaction.checkAlive();
-        return Objects.requireNonNull(transaction.workspace);
+        LockingWorkspace workspace = Objects.requireNonNull(transaction.workspace);
+        workspace.setLocksOneStep(call.encoded.ending() == Command.Ending.CONTINUE_WITH_ONE_STEP_LOCKED);
+        return workspace;
     }
 
     /**
@@ -64,7 +66,7 @@ final class LockingRuns {
                 (!onDisk || hasRoomOnDisk(call, run, result.size())) && (!locks || hasLocks(call, run, nowNanos));
         if (!goesOn) {
             return true;
-        } else if (call.encoded.ending() == Command.Ending.CONTINUE) {
+        } else if (call.encoded.ending() instanceof Command.Ending ending && ending.continues()) {
             LockingTransaction transaction = Objects.requireNonNull(call.transaction);
             // Its locks stay until its client has had the answer and come back. One beat is harmless if nobody wants
             // them.

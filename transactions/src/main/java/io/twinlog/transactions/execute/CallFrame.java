@@ -149,7 +149,11 @@ public final class CallFrame implements Operation {
         runningIn = workspace;
         results = result;
         try {
-            Action.runAll(loaded.actions(), this, workspace, result);
+            if (workspace instanceof LockingWorkspace locking) {
+                locking.runSteps(loaded.actions(), this, result);
+            } else {
+                Action.runAll(loaded.actions(), this, workspace, result);
+            }
         } finally {
             runningIn = null;
             results = null;

@@ -2,6 +2,7 @@ package io.twinlog.transactions.execute;
 
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StoredRow;
@@ -51,6 +52,8 @@ public final class LockingWorkspace extends WritingWorkspace {
     private final ArrayList<LockTable.Need> needs = new ArrayList<>();
     private long neededBytes;
     private long siftAtBytes;
+    private boolean locksOneStep;
+    private boolean isStepUnlocked;
     private final Map<TableRef, NavigableMap<byte[], Pending>> pending = new LinkedHashMap<>();
     private final ArrayList<Overwritten> undoOfRun = new ArrayList<>();
     private @Nullable SchemaChange schemaChange;
@@ -107,7 +110,28 @@ public final class LockingWorkspace extends WritingWorkspace {
         siftAtBytes = UNSIFTED_BYTES;
         undoOfRun.clear();
         openLease = 0;
+        isStepUnlocked = false;
         noteTotals();
+    }
+
+    /** Whether the next runs only read, and lock only for the first step after their last check. */
+    public void setLocksOneStep(boolean value) {
+        locksOneStep = value;
+    }
+
+    void runSteps(Action[] actions, CallFrame frame, ByteSink result) {
+        if (!locksOneStep) {
+            Action.runAll(actions, frame, this, result);
+            return;
+        }
+        int locked = actions.length;
+        while (locked > 0 && !(actions[locked - 1] instanceof CheckAction)) {
+            locked--;
+        }
+        for (int at = 0; at < actions.length; at++) {
+            isStepUnlocked = at != locked;
+            Action.runAll(new Action[] {actions[at]}, frame, this, result);
+        }
     }
 
     private void noteTotals() {
@@ -154,6 +178,9 @@ public final class LockingWorkspace extends WritingWorkspace {
     }
 
     private void lock(TableRef table, Span span, boolean exclusive) {
+        if (isStepUnlocked) {
+            return;
+        }
         LockTable.Need need = new LockTable.Need(table.id(), span, exclusive);
         needs.add(need);
         neededBytes += bytesOf(need);
@@ -285,6 +312,9 @@ public final class LockingWorkspace extends WritingWorkspace {
     }
 
     private void keep(TableRef table, byte[] key, byte @Nullable [] value, byte @Nullable [] old) {
+        if (locksOneStep) {
+            throw ErrorCode.BAD_REQUEST.failure("a part that locks only one step cannot write");
+        }
         NavigableMap<byte[], Pending> own = pendingIn(table);
         Pending earlier = own.get(key);
         byte[] original = earlier == null ? old : earlier.original;

@@ -111,7 +111,9 @@ public final class LinkedRows {
             Model.expect(takenTurns.add(List.of(epoch, seen.turn())), true, "whether a turn was taken only once");
         }
         if (seen.readAhead()) {
-            cluster.world().trace().mark(onDisk ? SeedCoverage.DISK_ROW_READ_AHEAD : SeedCoverage.MEMORY_ROW_READ_AHEAD);
+            cluster.world()
+                    .trace()
+                    .mark(onDisk ? SeedCoverage.DISK_ROW_READ_AHEAD : SeedCoverage.MEMORY_ROW_READ_AHEAD);
         }
     }
 

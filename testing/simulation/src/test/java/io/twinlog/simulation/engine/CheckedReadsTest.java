@@ -310,6 +310,23 @@ class CheckedReadsTest extends EngineScenario {
     }
 
     @Test
+    void aWaiterWhoseEarlierReadHasChangedIsNotGivenTheRowAndInTheEndLocksBoth() {
+        Twinlog other = cluster.connect();
+        var manager = manager();
+        int[] runsAndGrants = {0, 0};
+        await(db.transactAsync(tx -> tx.getAsync(DISK, id("d"))
+                .thenCompose(_ -> ++runsAndGrants[0] < 7 ? increment(other, "d", DISK) : increment(other, "e", DISK))
+                .thenCompose(_ -> tx.getForUpdateAsync(MEMORY, id("b")))
+                .thenApply(_ -> {
+                    runsAndGrants[1]++;
+                    assertThat(status(manager).locks()).isEqualTo(runsAndGrants[0] == 1 ? 0 : 2);
+                    return tx.put(MEMORY, row("b", 0));
+                })));
+
+        assertThat(runsAndGrants).containsExactly(7, 2);
+    }
+
+    @Test
     void oneCurrentReadNeedsNoCheckButTwoDo() {
         OpenTransaction one = open();
         await(one.tx().getAsync(MEMORY, id("b")));

@@ -115,6 +115,20 @@ class LastPartTest extends EngineScenario {
         assertThat(List.of(count(MEMORY, "a"), count(MEMORY, "b"))).containsOnly(1L);
     }
 
+    @Test
+    void itCommitsNoWriteOfAPartThatLockedOnlyOneStep() {
+        RawSession client = new RawSession(cluster, manager()).attach(77);
+        Command unlocked = part(true, Command.Ending.CONTINUE_WITH_ONE_STEP_LOCKED, steps(steps -> {
+            steps.get(MEMORY, id("a"));
+            steps.put(DISK, row("b", 1));
+        }));
+
+        assertThat(client.ask(client.call(10_000, unlocked))).asString().contains("cannot write");
+        assertThat(client.ask(client.call(10_000, part(false, Command.Ending.COMMIT, new Steps()))))
+                .isInstanceOf(Reply.Failed.class);
+        assertThat(count(DISK, "b")).isZero();
+    }
+
     private static Command part(boolean first, Command.Ending ending, Steps steps) {
         return new Command.Part(1, 1, first, ending, new Command.ProgramRef(0, steps.toProgram()), new byte[0]);
     }

@@ -20,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A read that usually follows from the row before it needs no trip of its own, and nothing else about a transaction changes. */
 class ReadAheadTest extends EngineScenario {
@@ -154,6 +156,31 @@ class ReadAheadTest extends EngineScenario {
         stopAt("dangling");
     }
 
+    /** The first attempt locks nothing, the second the link, and the third all that it reads. */
+    @ParameterizedTest
+    @CsvSource({"1, 5", "2, 5", "3, 5", "2, 4"})
+    void norDoesAnothersLock(int lastAttempt, int level) {
+        restartWith(3, level);
+        fill();
+        many(LESSONS, _ -> await(db.transactAsync(this::countAndTurn)));
+        assertThat(wasReadAhead).isTrue();
+        Twinlog other = cluster.connect();
+        OpenTransaction holder = begin(other);
+        await(holder.tx().getForUpdateAsync(MEMORY, id("a")));
+        cluster.runFor(SECOND / 10);
+
+        var outcome = db.transactAsync(tx -> tx.getAsync(DISK, id("a"))
+                .thenCompose(_ -> tx.getForUpdateAsync(LINKS, id("x")))
+                .thenCompose(_ -> increment(other, ++attempts < lastAttempt ? "a" : "b", DISK))
+                .thenApply(_ -> tx.delete(LINKS, id("x"))));
+        cluster.runFor(SECOND / 2);
+
+        assertThat(outcome).isCompleted();
+        assertThat(attempts).isEqualTo(lastAttempt);
+        await(holder.commit());
+        assertThat(holder.attempts()).isOne();
+    }
+
     @Test
     void columnsThatChangeTheirNamesLeadToTheRightRows() {
         teach(MEMORY);
@@ -175,11 +202,14 @@ class ReadAheadTest extends EngineScenario {
         await(db.tables().changeAsync(LINKS, TableChange.NONE.rename("right", "left")));
 
         List<String> askedAndGot = new ArrayList<>();
-        await(allOf(many(4, _ -> db.transactAsync(tx -> tx.getAsync(LINKS, id("x")).thenCompose(link -> {
-            String asked = link.orElseThrow().getString("left");
-            return tx.getAsync(MEMORY, id(asked))
-                    .thenAccept(got -> askedAndGot.add(asked + got.orElseThrow().getString("id")));
-        })))));
+        await(allOf(many(
+                4,
+                _ -> db.transactAsync(tx -> tx.getAsync(LINKS, id("x")).thenCompose(link -> {
+                    String asked = link.orElseThrow().getString("left");
+                    return tx.getAsync(MEMORY, id(asked))
+                            .thenAccept(got ->
+                                    askedAndGot.add(asked + got.orElseThrow().getString("id")));
+                })))));
         assertThat(askedAndGot).contains("bb").isSubsetOf("aa", "bb");
     }
 
@@ -192,9 +222,13 @@ class ReadAheadTest extends EngineScenario {
     @Test
     void aFunctionThatThrowsOnAnOutdatedRowRunsAgain() {
         teach(MEMORY);
-        long seen = follow("x", (tx, _) -> increment(db, attempts == 1 ? "a" : "b", MEMORY)
-                .thenCompose(_ -> tx.getAsync(MEMORY, id("a")))
-                .thenApply(row -> row.map(found -> found.getLong("count")).filter(count -> count > 1).orElseThrow()));
+        long seen = follow(
+                "x",
+                (tx, _) -> increment(db, attempts == 1 ? "a" : "b", MEMORY)
+                        .thenCompose(_ -> tx.getAsync(MEMORY, id("a")))
+                        .thenApply(row -> row.map(found -> found.getLong("count"))
+                                .filter(count -> count > 1)
+                                .orElseThrow()));
         assertThat(seen).isEqualTo(2);
         assertThat(attempts).isEqualTo(2);
     }

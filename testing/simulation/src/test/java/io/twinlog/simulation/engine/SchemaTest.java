@@ -12,6 +12,8 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
 import io.twinlog.node.leader.ChangeRetention;
 import io.twinlog.node.leader.EngineSettings;
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.StoreKeys;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
@@ -20,19 +22,17 @@ import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.world.Time;
+import io.twinlog.transactions.state.ChangeLog;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.function.Predicate;
-import io.twinlog.ports.StoreKeys;
-import io.twinlog.ports.FeatureLevel;
-import io.twinlog.transactions.state.ChangeLog;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,7 +82,8 @@ class SchemaTest extends EngineScenario {
 
     private void assertThatADropLeavesNoKey(Predicate<byte[]> counts) {
         cluster.runFor(3 * SECOND);
-        long before = manager().tableDisk().rows().keySet().stream().filter(counts).count();
+        long before =
+                manager().tableDisk().rows().keySet().stream().filter(counts).count();
         await(db.tables().createIndexAsync(DISK, BY_COUNT));
         load(100, (steps, number) -> steps.put(DISK, row(numbered(number), number)));
 
@@ -90,7 +91,11 @@ class SchemaTest extends EngineScenario {
         cluster.runFor(3 * SECOND);
 
         // The row that held its definition goes too.
-        cluster.nodes().forEach(node -> assertThat(node.tableDisk().rows().keySet().stream().filter(counts).count()).isEqualTo(before - 1));
+        cluster.nodes()
+                .forEach(node -> assertThat(node.tableDisk().rows().keySet().stream()
+                                .filter(counts)
+                                .count())
+                        .isEqualTo(before - 1));
     }
 
     private static boolean isNoteOfCommit(byte[] key) {

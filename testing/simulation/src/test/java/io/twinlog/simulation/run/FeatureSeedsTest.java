@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 class FeatureSeedsTest {
     @Test
     void seedsWithLinkedRowsPassAndCommitWhatWasReadAhead() {
-        assertPassAndReach(SeededRun::hasLinkedRows, SeedCoverage.MEMORY_ROW_READ_AHEAD, SeedCoverage.DISK_ROW_READ_AHEAD);
+        assertPassAndReach(
+                SeededRun::hasLinkedRows, SeedCoverage.MEMORY_ROW_READ_AHEAD, SeedCoverage.DISK_ROW_READ_AHEAD);
     }
 
     @Test
