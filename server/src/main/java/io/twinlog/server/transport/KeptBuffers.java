@@ -15,7 +15,7 @@ import java.util.Iterator;
 public final class KeptBuffers extends AbstractByteBufAllocator {
     public static final KeptBuffers SHARED = new KeptBuffers();
 
-    private static final int MOST_SMALL_BYTES = 32 << 10;
+    static final int MOST_SMALL_BYTES = 32 << 10;
     private static final int MOST_LARGE_BYTES = 2 << 20;
     private static final int MOST_KEPT_BYTES = 8 << 20;
 

@@ -21,9 +21,18 @@ public final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
     @Override
     public ExtendedHandle newHandle() {
         return new MaxMessageHandle() {
+            private boolean wasLarge;
+
+            @Override
+            public void lastBytesRead(int bytes) {
+                super.lastBytesRead(bytes);
+                wasLarge = bytes > 0 ? bytes > KeptBuffers.MOST_SMALL_BYTES / 2 : wasLarge;
+            }
+
+            /** A small buffer comes from the thread's own stock, with no lock and no garbage. */
             @Override
             public int guess() {
-                return size.getAsInt();
+                return wasLarge ? size.getAsInt() : Math.min(size.getAsInt(), KeptBuffers.MOST_SMALL_BYTES);
             }
         };
     }

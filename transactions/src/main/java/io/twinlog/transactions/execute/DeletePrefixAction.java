@@ -24,17 +24,15 @@ record DeletePrefixAction(int step, TableRef rows, IndexMaintainer indexes, Boun
     }
 
     private int deleteInMemory(CallFrame frame, Workspace workspace) {
-        if (!bounds.ordered()
-                && bounds.prefix().length() > 0
-                && workspace.lacksGroup(rows, bounds.prefix().build(frame))) {
-            return 0;
-        }
         KeyList keys = workspace.foundKeys;
         keys.clear();
-        workspace.visit(rows, bounds.range(frame), FIRST_FETCH_ROWS, true, (row, keyLength, _) -> {
-            keys.add(row, 0, keyLength);
-            return true;
-        });
+        boolean isGroup = !bounds.ordered() && bounds.prefix().length() > 0;
+        if (!isGroup || !workspace.findGroup(rows, bounds.prefix().build(frame))) {
+            workspace.visit(rows, bounds.range(frame), FIRST_FETCH_ROWS, true, (row, keyLength, _) -> {
+                keys.add(row, 0, keyLength);
+                return true;
+            });
+        }
         ByteSink old = workspace.foundRow;
         for (int i = 0; i < keys.size(); i++) {
             RowKey key = keys.get(i);

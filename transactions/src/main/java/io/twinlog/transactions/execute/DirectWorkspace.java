@@ -4,8 +4,10 @@ import io.twinlog.ports.HeapGauge;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Keys;
 import io.twinlog.storage.memory.MemoryTable;
 import io.twinlog.storage.memory.RowKey;
+import io.twinlog.storage.memory.RowVisitor;
 import io.twinlog.storage.memory.TableAccess;
 import io.twinlog.transactions.admission.HeapMeter;
 import io.twinlog.transactions.diskrows.DiskRows;
@@ -32,6 +34,11 @@ public final class DirectWorkspace extends WritingWorkspace {
 
     /** The lock table wants a key to start its array. */
     private final ByteSink lockedKey = new ByteSink();
+
+    private final RowVisitor keyCollector = this::collectKey;
+    // The bounds of the last group. The next prefix is usually as long, and then leaves no garbage.
+    private byte[] groupStart = {};
+    private byte[] groupEnd = {};
 
     private @Nullable LockOwner blocker;
 
@@ -94,10 +101,25 @@ public final class DirectWorkspace extends WritingWorkspace {
     }
 
     @Override
-    boolean lacksGroup(TableRef table, RowKey key) {
+    boolean findGroup(TableRef table, RowKey prefix) {
         tables.quarantine().check(table);
-        return !table.onDisk()
-                && unlatched(access.probeGroup(tables.table(table.id()), key, true)) == MemoryTable.ABSENT;
+        MemoryTable rows = tables.table(table.id());
+        if (unlatched(access.probeGroup(rows, prefix, true)) != MemoryTable.ABSENT) {
+            if (groupStart.length != prefix.length()) {
+                groupStart = new byte[prefix.length()];
+                groupEnd = Keys.endOfPrefix(groupStart);
+            }
+            System.arraycopy(prefix.array(), prefix.offset(), groupStart, 0, prefix.length());
+            System.arraycopy(prefix.array(), prefix.offset(), groupEnd, 0, prefix.length());
+            unlatched(access.scan(rows, groupStart, groupEnd, null, true, keyCollector));
+        }
+        return true;
+    }
+
+    private boolean collectKey(byte[] row, int keyLength, int valueLength) {
+        countRead(keyLength + valueLength);
+        foundKeys.add(row, 0, keyLength);
+        return true;
     }
 
     @Override

@@ -318,8 +318,11 @@ public class Workspace {
         return false;
     }
 
-    /** True only if a scan of the keys with this first column would find nothing, and leave no trace. */
-    boolean lacksGroup(TableRef table, RowKey key) {
+    /**
+     * Adds the keys under a prefix of a hashed memory table to {@link #foundKeys}, for a step that will write them.
+     * Returns false, having done nothing, if that takes a {@link #visit}.
+     */
+    boolean findGroup(TableRef table, RowKey prefix) {
         return false;
     }
 
