@@ -8,14 +8,10 @@ import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.Peers;
 import io.twinlog.cluster.messages.BootstrapConfig;
-import io.twinlog.cluster.messages.ClusterConfig;
 import io.twinlog.cluster.messages.DiskPhase;
-import io.twinlog.cluster.messages.DiskReport;
-import io.twinlog.cluster.messages.DiskTestimony;
 import io.twinlog.cluster.messages.PeerMessage.CheckpointPart;
 import io.twinlog.cluster.messages.PeerMessage.CheckpointPull;
 import io.twinlog.cluster.messages.RaftCodec;
-import io.twinlog.cluster.messages.Vouching;
 import io.twinlog.ports.Coverage;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.NodeLog;
@@ -26,16 +22,12 @@ import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Message;
-import io.twinlog.raft.Position;
-import io.twinlog.raft.Progress;
 import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftLog;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -46,6 +38,8 @@ import org.slf4j.Logger;
 public final class DiskReplica {
     private static final Logger LOG = NodeLog.of(DiskReplica.class);
     private static final String OUTVOTED = "its tables were found to differ from a majority's";
+
+    public final DiskReporter reporter;
 
     private final ClusterContext context;
     private final Peers peers;
@@ -97,6 +91,7 @@ public final class DiskReplica {
         this.eraTransition = new EraTransition(context, peers, stores);
         this.forkResolver = new ForkResolver(context, peers, witness);
         this.trust = trust;
+        this.reporter = new DiskReporter(this, context, peers, witness, trust, writeFailure, founding);
         context.levels.onRise(this::keepLevel);
     }
 
@@ -116,29 +111,6 @@ public final class DiskReplica {
         return trust.inDoubt();
     }
 
-    public DiskTestimony testimony() {
-        if (member != null) {
-            return trust.testimony(member.group.raft.durableTerm());
-        }
-        return trust.testimony(image == null ? 0 : image.ballot().term());
-    }
-
-    public Vouching vouching(boolean led) {
-        boolean bounded = !led && context.epochAbove() != 0;
-        long highestEpoch = Math.max(trust.flushCounter.highestEpoch(), context.epochAbove());
-        return new Vouching(
-                member != null && trust.confirmed(),
-                member != null && trust.speaksForMajority(member.group.raft),
-                context.settings.trustDisks(),
-                !context.config().equals(storedConfig()),
-                trust.wantedEntry(),
-                eraEnds(),
-                led ? 0 : context.ports.clock().wallMillis(),
-                bounded || (!led && highestEpoch > context.config().epoch().number()) ? highestEpoch : 0,
-                bounded,
-                !unreadDamage.isEmpty());
-    }
-
     /**
      * The listed seats beyond the configuration. The other seats' settings may be as old as their folders. A list says nothing of a
      * seat that was removed after the list was read.
@@ -148,30 +120,6 @@ public final class DiskReplica {
         return Seat.names(context.settings.seats()).stream()
                 .filter(seat -> !seated.contains(seat) && !seenSeated.contains(seat))
                 .toList();
-    }
-
-    /** Null unless the disk has been read, and belongs to the cluster's history. */
-    private @Nullable ClusterConfig storedConfig() {
-        if (member != null) {
-            return member.tables.header().config();
-        }
-        BootstrapConfig bootstrapConfig = context.bootstrapConfig();
-        return image == null || image.fork() != null || bootstrapConfig == null
-                ? null
-                : image.headerFor(bootstrapConfig).config();
-    }
-
-    private List<Position> eraEnds() {
-        RaftLog log = log();
-        if (log == null) {
-            return List.of();
-        }
-        if (member != null) {
-            return DiskTables.eraEnds(member.tables.header().eraEnds(), member.applied(), log);
-        }
-        DiskTables.Header stored =
-                Objects.requireNonNull(image).headerFor(Objects.requireNonNull(context.bootstrapConfig()));
-        return DiskTables.eraEnds(stored.eraEnds(), log.baseIndex(), log);
     }
 
     /** Whether the member may be given this message yet. */
@@ -190,49 +138,6 @@ public final class DiskReplica {
 
     public boolean healthy() {
         return member != null && trust.mayTakePart() && !writeFailure.lasts() && !member.stalled();
-    }
-
-    /** Why this disk takes no part in the disk log, in one line; empty if it does. */
-    public String obstacle() {
-        if (writeFailure.mended()) {
-            return "this node's disk takes writes again, and rejoins once a majority of the disks do";
-        }
-        if (writeFailure.lasts()) {
-            return "this node cannot write to its disk, and goes on by itself once it can: " + writeFailure.detail();
-        }
-        return switch (phase()) {
-            case OPENING -> "this node is reading its disk";
-            case BLANK, ORPHANED -> {
-                String obstacle = founding.obstacle(Objects.requireNonNull(identity));
-                yield obstacle.isEmpty() ? "the cluster is being founded" : obstacle;
-            }
-            case CHECKING ->
-                trust.obstacle().isEmpty()
-                        ? "this node's disk waits for a majority of the seats to note its start"
-                        : trust.obstacle();
-            case COPYING -> "this node is fetching the disk tables";
-            case ACTIVE -> healthy() ? trust.obstacle() : "this node's disk does not finish its reads or writes";
-        };
-    }
-
-    public DiskReport report() {
-        RaftLog log = log();
-        if (identity == null) {
-            return DiskReport.withoutDisk(witness.verdicts());
-        }
-        if (log != null) {
-            witness.follow(log.last());
-        }
-        noteAcknowledgements();
-        return new DiskReport(
-                identity.diskId(),
-                identity.restoredFrom(),
-                identity.boots(),
-                log == null ? Position.START : log.last(),
-                log == null ? Configuration.UNKNOWN : log.configuration(),
-                member == null ? 0 : Math.min(member.group.raft.log().commitIndex(), member.group.raft.durableIndex()),
-                member == null ? 0 : member.applied(),
-                witness.sightings());
     }
 
     /** Flushes a feature level that is higher than the stored one. Does nothing while the disk takes no part in the log. */
@@ -270,13 +175,6 @@ public final class DiskReplica {
         }
     }
 
-    public Map<String, Long> diskIds() {
-        Map<String, Long> ids = new TreeMap<>();
-        peers.heard().forEach(peer -> ids.put(peer.seat, peer.disk().id()));
-        ids.put(context.name(), identity == null ? 0 : identity.diskId());
-        return ids;
-    }
-
     public void noteOutvoted(String seat, long diskId) {
         witness.noteOutvoted(seat, diskId);
     }
@@ -303,7 +201,7 @@ public final class DiskReplica {
     }
 
     public void onCheckpointPull(String from, CheckpointPull pull) {
-        checkpoints.onPull(from, pull, writeFailure.lasts() || !unreadDamage.isEmpty() ? null : member());
+        checkpoints.onPull(from, pull, writeFailure.lasts() || hasUnreadDamage() ? null : member());
     }
 
     public void onBadCheckpoint() {
@@ -398,7 +296,7 @@ public final class DiskReplica {
             stopAtFork(new Fork(fork));
             return;
         }
-        if (!trust.barred() && eraTransition.isStranded(testimony().term(), log.last())) {
+        if (!trust.barred() && eraTransition.isStranded(reporter.testimony().term(), log.last())) {
             giveUp("it began an era for an order that failed, and the cluster has gone on without that");
             return;
         }
@@ -674,7 +572,7 @@ public final class DiskReplica {
             context.forgetForeseen();
             seenSeated.addAll(context.config().allSeats());
         }
-        if (!unreadDamage.isEmpty() && othersCanCommit(running.group.raft.log().configuration())) {
+        if (hasUnreadDamage() && othersCanCommit(running.group.raft.log().configuration())) {
             giveUp("it is damaged: " + unreadDamage);
         }
     }
@@ -769,18 +667,28 @@ public final class DiskReplica {
         seeker.abandon();
     }
 
-    private void noteAcknowledgements() {
-        if (member != null) {
-            Raft raft = member.group.raft;
-            for (Progress progress : raft.progress()) {
-                witness.noteAcknowledged(
-                        progress.member(),
-                        Math.min(progress.acknowledged(), raft.log().commitIndex()));
-            }
-        }
+    /** Unlike {@link #member}, this gives one that may not take part yet. */
+    @Nullable
+    DiskMember startedMember() {
+        return member;
     }
 
-    private @Nullable RaftLog log() {
+    @Nullable
+    DiskIdentity identity() {
+        return identity;
+    }
+
+    @Nullable
+    DiskImage image() {
+        return image;
+    }
+
+    boolean hasUnreadDamage() {
+        return !unreadDamage.isEmpty();
+    }
+
+    @Nullable
+    RaftLog log() {
         if (member != null) {
             return member.group.raft.log();
         }

@@ -148,7 +148,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     @Override
     public Map<String, Long> diskIds() {
-        return participant instanceof SeatedNode node ? node.disk.diskIds() : Map.of();
+        return participant instanceof SeatedNode node ? node.disk.reporter.diskIds() : Map.of();
     }
 
     @Override

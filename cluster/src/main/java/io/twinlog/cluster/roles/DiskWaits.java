@@ -22,7 +22,7 @@ final class DiskWaits {
 
     DiskWaits(ClusterContext context, SeatedNode node) {
         self = context.name();
-        bySeat.put(self, node.disk.testimony());
+        bySeat.put(self, node.disk.reporter.testimony());
         peers = node.peers;
         // With a leader, another node's wait holds up nothing here.
         if (node.members.diskLeader() == null) {

@@ -325,16 +325,16 @@ final class SeatedNode implements Participant {
                 context.bootstrapConfig(),
                 context.config(),
                 standing(),
-                disk.report(),
+                disk.reporter.report(),
                 tables.applied(),
                 members.memoryLed(),
                 context.levels.highest(),
                 context.levels.highestWithPullers(),
                 testimony(),
-                disk.testimony(),
+                disk.reporter.testimony(),
                 tables.limitBytes(),
                 context.settings.links().rack(),
-                disk.vouching(members.led()),
+                disk.reporter.vouching(members.led()),
                 stopGuard.departure(),
                 disk.refuses(),
                 context.intervals.silence(),
@@ -366,7 +366,7 @@ final class SeatedNode implements Participant {
         }
         members.groups().forEach(RaftGroup::touch);
         unledSince = members.led() ? Long.MAX_VALUE : Math.min(unledSince, context.now());
-        if (members.led() && disk.testimony().awaited().isEmpty()) {
+        if (members.led() && disk.reporter.testimony().awaited().isEmpty()) {
             orders.onServing();
             context.forgetEpochAbove();
         }

@@ -50,7 +50,7 @@ final class StatusView {
                     + " Start them on their latest folders. Or, to give up this node's commits, start it on an empty folder";
         }
         if (disk == null) {
-            return node.disk.obstacle() + absentees() + new DiskWaits(context, node).describe();
+            return node.disk.reporter.obstacle() + absentees() + new DiskWaits(context, node).describe();
         }
         if (!context.config().allSeats().contains(context.name())) {
             return "this node has no seat in the cluster";
@@ -65,8 +65,8 @@ final class StatusView {
         if (!node.members.led()) {
             return "the lead of both logs is moving to one node";
         }
-        if (!node.disk.obstacle().isEmpty()) {
-            return node.disk.obstacle();
+        if (!node.disk.reporter.obstacle().isEmpty()) {
+            return node.disk.reporter.obstacle();
         }
         if (!own.memoryWhole()) {
             return "this node is copying the memory tables";
