@@ -24,3 +24,7 @@ No node took its disk for damaged or old, and none needed an operator.
 A control file was appended to without `fsync`. It came back empty after every cut but one. That was the cut after the disks had been limited, and limiting them seems to have written the file out.
 
 **Not shown.** These disks never tear a block of 4 KiB, so only `RedoLogTest` covers torn sectors. The fault log marked every seat as down for the whole run, so a reset without a cause would have passed. There were eleven resets, as many as cuts of all three.
+
+## With the change log
+
+The [change log](change-log.md) came later, and is written with the rows. Does a watch that resumes after real power cuts get every acknowledged commit once, and does a continuous backup hold them all? The same three seats and one recorder answer that.

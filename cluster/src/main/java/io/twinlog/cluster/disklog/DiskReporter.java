@@ -34,14 +34,15 @@ public final class DiskReporter {
             Peers peers,
             Witness witness,
             DiskTrust trust,
-            WriteFailure writeFailure, Bootstrap founding) {
+            WriteFailure writeFailure,
+            Bootstrap founding) {
         this.replica = replica;
         this.context = context;
         this.peers = peers;
         this.witness = witness;
         this.trust = trust;
         this.writeFailure = writeFailure;
-this.founding = founding;
+        this.founding = founding;
     }
 
     public DiskTestimony testimony() {
