@@ -1,0 +1,99 @@
+# The targets of 0.6, met and missed
+
+The old version is f52f015e, release 0.5.0. Unless a row says otherwise, nine nodes have three cores each of one machine with 32 AMD EPYC cores, with TLS, default settings and two million devices.
+Each commit runs its own load driver, so the driver's gains are not separated.
+
+An old figure in *italics* is the one from which the target was set. It was not taken beside the new one, and some are from fewer cores. "Crowded" means that other work shared the cores.
+Each verdict links to the entry that has the bottleneck and the attempts.
+
+## The wave
+
+| Measure | Target | Old | Figure | Commit | Runs | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| Highest rate with p99 within 10 ms, thousands a second | 400 | 122, 131, 123 | 306, 339, 333 | f7ab8be1 | 3 | [Missed](tail-latency.md) |
+| p99 in five minutes at 300,000 a second | 10 ms | Beyond its peak | 7.0 ms | f7ab8be1 | 1 | [Met](tail-latency.md) |
+| Flat out, thousands a second | 600 | 185, 214, 201 | 453, 476, 434 | Near 47c70a30 | 3 | [Missed](call-path.md) |
+| Flat out on two cores a node | 400 | Not measured | 368 | A trial build | 1 | [Missed](thread-per-core.md) |
+| Cores of all nine at 60,000 a second | 2.8 | 5.8, 5.9, 6.4 | 3.1, 2.7, 3.4 | Near 47c70a30 | 3 | [Missed](entry-ring.md) |
+| p99 at that rate, ms | 10 | 7.0, 6.2, 6.9 | 7.9, 6.8, 10.2 | Near 47c70a30 | 3 | [Missed in one run](entry-ring.md) |
+| p99 of disk commits at that rate, ms | 40 | 13, 13, 13 | 30, 30, 35 | 5a63b998 | 3 | [Met](beats.md), and slower than before |
+| Slowest call in three kills at half the highest rate | 0.3 s | *0.3 to 0.8 s at 120,000* | Not measured | | | [Not shown](after-a-failover.md) |
+| Highest rate within 10 ms with all nine on 32 cores, no TLS, thousands a second | 1,200 | *644 to 749* | Not measured | | | [Not shown](wave-limits.md) |
+| Claims flat out, as a share of Aeron Cluster's | Over 1 | *0.55* | Not measured | | | [Not shown](call-path.md) |
+| Cores for 7,500 blocking transactions a second | 2.5 | 7.01, 6.91, 7.03 | 2.96, 3.00, 2.95 | 1e3ba068 | 3 | [Missed](blocking-code.md) |
+| p99 of the blocking wave at 120,000 a second, on 32 cores | 20 ms | *12 to 20 ms at 60,000* | It falls behind. 8 to 12 ms at 90,000 | 1e3ba068 | 1 | [Missed](blocking-code.md) |
+| Time until its p99 is within 50 ms, from a cold start at 60,000 | 10 s | Not measured | 14 s, 12 s | 1e3ba068 | 2 | [Missed](blocking-code.md) |
+| The lock manager's garbage for a transaction | 50 B apart from TLS | *970 B* | 132, 120, 131 B with TLS | Near 47c70a30 | 3 | [Missed](entry-ring.md) |
+| Its full collections | None | Not measured | None | Near 47c70a30 | 3 | [Met](entry-ring.md) |
+| No other shape gets slower | None | | Seed 5517 takes 42% more CPU | Near 47c70a30 | 5, crowded | [Missed](call-path.md#the-path-is-bound-by-instructions) |
+| Room for tables in 2 GB | 1,250 MiB | 1,175 MiB | 1,175 MiB | cfc82b9d | | [Missed](bugs/f4-less-room-for-tables.md) |
+| p99 at 60,000 a second in three zones, on separate machines | 20 ms, 2 ms apart | 47 ms | 25 and 28 ms, 3 to 4 ms apart | d741a283 | 2 | [Missed](three-zones.md) |
+
+## Fleets
+
+| Measure | Target | Old | Figure | Commit | Runs | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5,000 clients are served after the lock manager dies | 3 s, and no lease ends | *21 s; 4,600 end* | Slowest call 0.90 and 0.84 s; none ended | cfc82b9d | 2 | [Met](handshakes.md). These runs did not restart the node |
+| 10,000 watches are current after a node dies; freezes | 2 s, and no gap | Over 7.5 s; over 14 s | 22 ms; 424 ms, with 500,000 devices | 4ba22eee or b3ed8fce | 1 each | [Met](many-watches.md) |
+| Their p99 lag beside 25 mirrors; the share of the highest rate that is left | 100 ms; 80% | *The wave's p99 rises several times* | 9 ms; 98% of the rate flat out | 4ba22eee or b3ed8fce | 1 | [Met](many-watches.md) with mirrors on seats. Replicas were not measured |
+| Ten million connections are back and seen after a zone falls silent | 25 s | *55 to 73 s; thousands of gaps* | 33.3 s; no gap | cfc82b9d | 1 | [Missed](coming-back.md#losing-a-zone) |
+| No commit, when five of nine are killed for 2 s | 4 s | 7.0, 7.8, 7.4 s | 5.6 s | 4ba22eee | 1 | [Missed](coming-back.md#five-of-nine-are-killed) |
+| Every device is back, from that kill | 10 s | 27 to 28 s, for 98% | 16.5 s | 4ba22eee | 1 | [Missed](coming-back.md#five-of-nine-are-killed) |
+| The others' p99 in the worst of one credential's floods, on two cores | 50 ms | *0.2 to 2 s* | 68 ms in memory, 89 ms on disk | cfc82b9d | 1 | [Missed](fair-shares.md) in three floods of six |
+| Share of the peak that commits at ten times the capacity | 90% in every kind | *Some kinds collapse* | 88% for memory writes, 64% for cold reads | Before cfc82b9d | 1 each, crowded | [Missed](fair-shares.md#on-real-processes) |
+| Slowest call from 2 s after that | Normal | *10 s* | 15 ms | Before cfc82b9d | 1, crowded | [Met](fair-shares.md#on-real-processes) |
+| Calls that outlive their deadlines, and followers that drop out, under overload | None | *Deadlines pass* | Up to 25 ms late in the simulator. A follower with under two thirds of the others' speed falls behind | Before cfc82b9d | | [Missed](fair-shares.md#followers) |
+| A restarted node is ready, with ten million devices | 8 s | *About 20 s* | 10.5 s | 4ba22eee | 1 | [Missed](coming-back.md#ten-million-devices) |
+| The same with 50 million in 16 GB, on three seats | 40 s | Not measured | 33.1 s; at most 16,183 MiB | cfc82b9d | 1 | [Met](coming-back.md#fifty-million-devices) |
+| Loading disk tables on three seats, no TLS, MB a second | 70 | 29, 35, 36 | 35, 28 | cfc82b9d | 2 | [Missed](bulk-disk-work.md) |
+| Building an index there, thousands of rows a second | 300 | 50, 51, 49 | 220, 187 | cfc82b9d | 2 | [Missed](bulk-disk-work.md) |
+| The wave's p99 meanwhile, from 4 to 5 ms | At most double | 23 to 28 ms; 6 to 18 | 26 and 33 ms in the load; 12 in the build | cfc82b9d | 2 | [Missed](bulk-disk-work.md) |
+| The wave runs on 40 GB from a cold cache | It runs | *Not tried past 12 GB* | One seat caught up with 20,000 a second after 40 s. The last check of the tables was not made | 0c743ac8 | 1, crowded | [Met on one seat](large-tables.md#40-gb-loaded-through-the-client) |
+| A wiped node with 40 GB is rebuilt, though its source dies | 10 minutes | | Not measured. 2.1 GB took 24 s, and 14 s with the source killed | da548257 | 1 each, crowded | [Shown only at 2.1 GB](large-tables.md#40-gb-loaded-through-the-client) |
+
+## Brokers
+
+| Measure | Target | Old | Figure | Commit | Runs | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| The loser is closed when a device moves between Artemis and Aedes | 100 ms | *Never* | At most 10 ms | Before cfc82b9d | 20 moves | [Met](agent.md#faults) |
+| 10,000 devices reconnect to Artemis, over stock Artemis's time with the same hash | 1.15 | *1.4 to 1.9* | 1.24, 0.90, 1.03 in the first round. With no slow hash, 1.29 to 1.54 | 14bd3e67 | 3 | [Missed](artemis-reconnects.md) |
+| 50,000 reconnect to three | 1.15 | | 2.1, 1.2, 1.1, with no slow hash | 2f779df6 | 3 rounds, crowded | [Missed](artemis-reconnects.md) |
+| Admissions through an agent of two cores, thousands a second | 50 | No agent | 46 to 52 for new IDs, 40 to 46 for takeovers | 597499df | 2 | [Missed](agent.md#speed), but just reached for new IDs |
+| The time that the agent adds | 2 ms | No agent | A whole admission's p50 is 7 and 11 ms at that rate, and 2.2 ms at 10,000 | 597499df | 2 | [Missed](agent.md#speed) |
+| The registry's share of hand-written programs' rate | 85% | *66%* | 72% | 52216ae9 | 3 | [Missed](registry.md#a-takeover-with-no-notice) |
+| Devices dropped, messages lost or IDs live twice, through four kinds of fault | None | | None | Before cfc82b9d | 3 with Aedes, 1 with Artemis | Met, for [the agent](agent.md#faults) and [Artemis](artemis-reconnects.md#faults-during-a-wave) |
+
+## Backups
+
+| Measure | Target | Figure | Commit | Runs | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| A continuous backup's lag | 1 s | 243 ms in the median, 345 at most | Near 949c0730 | 1, crowded | [Met](change-log.md#what-it-costs) |
+| Its cost to the wave | 3% | 1.1% of CPU, with a standard error of 1.6% | Near 949c0730 | 45 pairs of seconds, crowded | [Not shown](change-log.md#what-it-costs) |
+| Restores of a history under faults to random points | 20 exact | 20 exact, in `ContinuousBackupTest` | cfc82b9d | | [Met](change-log.md) |
+
+## Tests and code
+
+| Measure | Target | Old | Figure | Commit | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| Known ways to lose data or answer wrongly | None | 21 | See the [known issues](../docs/known-issues.md) and [the bugs](bugs/README.md) | | |
+| Time of `.ci/run` | 12 minutes | 31 | 16. It was 12.3 before the new features' tests | cfc82b9d | [Missed](test-lanes.md) |
+| New seeds that pass after the fixes | 20,000 | | 53,429 of 53,430. The other found a bug, which is fixed | 0c743ac8 | [Met](whole-check-0.6.md#seeds) |
+| New seeds that pass on the final code | 50,000 | | 9,717 | cfc82b9d | [Missed](whole-check-0.6.md#seeds) |
+| Lines of shipped source, without new features | 90,000 | 99,000 | 120,902 with them. Not counted without | cfc82b9d | [Missed](layout.md) |
+
+## The last timings, run by run
+
+The runs are in their order, on a machine that ran nothing else. Commands are arguments of `twinlog bench measure`. "Small" stands for `--tls --server-flag=--delivery=auto --cores-per-node 3`.
+*Host wait* is the seconds that the machine's cores together waited for its host during the run, loading included. Nothing is subtracted for it. No call failed and no answer was wrong, unless a row says so.
+
+### cfc82b9d
+
+| Run | Result | Host wait |
+| --- | --- | --- |
+| `zone-loss`, small | Back after 32.4 s, seen after 33.3 s, no gap. The wave's p99 was 356 ms, and its slowest call 707 ms | 17 |
+| `tenants`, small with two cores | p99 in memory and on disk, ms: calm 7.5, 10; calls 47, 89; scans 17, 26; counts 21, 31; bulk writes 29, 47; disk writes 28, 66; disk counts 68, 85 | 0.6 |
+| [A load of a million rows, and an index](bulk-disk-work.md#the-result) | 35.2 MB and 220,000 rows a second. The wave's p99 in the median second: 4 ms alone, 26 in the load, 12 in the build | 0.2 |
+| `fleet`, small | Slowest call 898 ms. No lease ended | 0.4 |
+| `rejoin --nodes 3 --devices 50000000 --memory 16g`, small | Ready after 33.1 s. The wave's p99 was 18 ms at 60,000 a second | 0.8 |
+| `fleet`, small | Slowest call 835 ms. No lease ended | 5.7 |
+| The load and the index again | 28.4 MB and 187,000 rows a second. p99 5, 33 and 12 ms | 0.3 |
