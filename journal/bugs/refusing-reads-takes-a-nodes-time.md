@@ -1,8 +1,18 @@
-# Under overload, nodes spent a quarter of their time on refusing reads
+# Under overload, nodes spent their time on refusing reads
 
-- **How it showed.** `CollapseTest` with `-Dseed=5` answered 0.81 and 0.86 of the peak of scans on any node. Other seeds hid it, since their clients began on one or two nodes, which lowered the peak.
-- **Cause.** Credit covers only the calls for the lock manager. A client avoided a node for 500 ms after a late read, and then sent it every read again. So the nodes received and refused seven reads for each that they ran, and ran calls for 69% of their time.
-- **Fix.** After a late read, `ReadWindow` allows a connection half as many reads as it answered during that one's flight. Each quick answer adds one. The other reads go to the next node, and at last into the client's queue for the lock manager. The nodes now run calls for 89% of their time, and the shares are 1.05 and 1.01.
-- **What failed.** With the window alone, a call still took 250 ms two seconds after the overload. The lock manager was serving the last of the client's queue, and new reads waited behind that. They now go to a follower while the queue begins with a read.
-- **Cost.** Four bytes for each call. A node that answered fewer than 32 reads during the late one is avoided, as before.
-- **Test.** `CollapseTest`, with `SPREAD_READS`, whose peak uses all nodes in every seed.
+- **How it showed.** `CollapseTest` with `-Dseed=5` answered 0.81 and 0.86 of the peak of scans on any node. Other seeds hid it, since their clients began on one or two nodes, which lowered the peak. Two kinds that it had never offered were worse; see the table.
+- **Cause.** Credit covers only the calls for the lock manager. A client sent a node up to 16,384 reads, avoided it for 500 ms after a late one, and then sent it every read again. So the nodes received and refused about nine reads for each that they ran.
+- **Fix.** Each connection has a `ReadWindow`. It begins at 256, grows by one for each quick answer while it is half full, and shrinks by one for each slow answer or refusal. Other reads wait in the client, under the same `LoadShedder` as writes. After 50 ms there, a read takes any node that has room. A node that is still answering reads is not avoided for a late one.
+- **Cost.** A burst of reads needs a round trip for each doubling of the window.
+- **Test.** `CollapseTest`, with the three `SPREAD_` kinds, whose peak uses all nodes in every seed.
+
+The shares of the peak, with timeouts of 300 ms and 4 s:
+
+| | Scans | Stale scans | Cold reads |
+| --- | --- | --- | --- |
+| No window | 0.82, 0.86 | | |
+| 5afa82af: a window only after a late read, and the other reads queue for the lock manager | 1.05, 1.01 | 0.84, 0.84 | 0.00, 0.02 |
+| A window from the start, and a queue of their own | | 0.55, 0.99 | 0.96, 1.19 |
+| **And a busy node is not avoided** | 1.04, 1.06 | 1.01, 1.03 | 1.02, 1.20 |
+
+The first design failed in two ways. Stale reads must work without a lock manager, so they had nowhere to wait. And a node that only receives answers nothing, so no window was ever set.

@@ -75,9 +75,6 @@ public abstract class Call extends Flight {
     @Nullable
     Connection connection;
 
-    /** How many local commands that connection had answered by then. */
-    int answeredBefore;
-
     Tried tried = Tried.NONE;
 
     /** When a lock manager first said that it does not know the former names which this call asks for. */

@@ -212,6 +212,7 @@ public final class ClientCore {
         }
         refuseIfRejected();
         session.tick(now);
+        localCalls.sendWhatFits();
         transactions.tick(now);
         idle = !(busy || session.waiting() || localCalls.waiting() || locator.searching());
         long period =

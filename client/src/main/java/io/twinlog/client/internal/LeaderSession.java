@@ -76,12 +76,6 @@ final class LeaderSession {
         return !inFlight.isEmpty() || !unsent.isEmpty();
     }
 
-    /** Whether the call that has waited longest for credit only reads. */
-    boolean hasReadsQueued() {
-        Call first = unsent.first();
-        return first != null && !first.hasEffect;
-    }
-
     void submit(Call call) {
         if (unsent.size() == 0) {
             shedder.onQueueEmpty();

@@ -5,8 +5,10 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.wire.Wire;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that any node can answer: reads, and an operator's requests. */
 final class LocalCalls {
+    /** A read that has waited this long for room on its best node goes to any that has some. */
+    private static final long SPILL_AFTER = 50 * Timing.MS;
+
     private final Timing timing;
     private final NodeDirectory nodes;
     private final LeaderLocator locator;
@@ -23,6 +28,12 @@ final class LocalCalls {
     private final BiConsumer<Call, Reply.Failed> onRefused;
     private final SentCalls inFlight = new SentCalls();
     private final ReadShare share = new ReadShare();
+    private final LoadShedder shedder = new LoadShedder();
+    /** The reads that wait for room in a node's {@link ReadWindow}. */
+    private final Queue<Call> unsent = new ArrayDeque<>();
+
+    private long lastFlight;
+    private boolean sending;
 
     // Two samples of what the lock manager has answered.
     private Version longAnswered = Version.ZERO;
@@ -44,13 +55,64 @@ final class LocalCalls {
         this.sequences = sequences;
         this.session = session;
         this.onRefused = onRefused;
+        shedder.onAttached(0);
     }
 
     boolean waiting() {
-        return !inFlight.isEmpty();
+        return !inFlight.isEmpty() || !unsent.isEmpty();
+    }
+
+    /** The reads of interactive transactions never do, since the transactions wait before they begin. */
+    private static boolean waitsForRoom(Call call) {
+        return call.command instanceof Command.Read && call.node == null && !call.prefersFollower;
     }
 
     void submit(Call call) {
+        if (waitsForRoom(call)) {
+            if (unsent.isEmpty()) {
+                shedder.onQueueEmpty();
+            }
+            call.joinedAt = timing.recent();
+            shedder.onJoined(call);
+            unsent.add(call);
+            sendWhatFits();
+        } else {
+            send(call);
+        }
+    }
+
+    void sendWhatFits() {
+        if (sending) {
+            return;
+        }
+        sending = true;
+        try {
+            while (!unsent.isEmpty() && sendOrShedFirst()) {}
+        } finally {
+            sending = false;
+        }
+    }
+
+    private boolean sendOrShedFirst() {
+        Call first = unsent.element();
+        long now = timing.recent();
+        if (shedder.sheds(first, now >= first.runBy() || first.isHopeless(lastFlight, now), unsent.size())) {
+            unsent.remove().drop();
+            return true;
+        }
+        Connection connection = anyNodeFor(first, now);
+        for (Tried full = first.tried; connection != null && !connection.readWindow.admits(connection.localCalls); ) {
+            full = full.and(connection.node);
+            connection = now - first.joinedAt < SPILL_AFTER ? null : nodes.reader(now, full);
+            if (connection == null) {
+                return false;
+            }
+        }
+        sendOn(connection, unsent.remove(), now);
+        return true;
+    }
+
+    private void send(Call call) {
         long now = timing.recent();
         if (now >= call.runBy()) {
             call.drop();
@@ -59,7 +121,10 @@ final class LocalCalls {
             session.holdConfirmations();
         }
         String chosen = call.node;
-        Connection connection = chosen != null ? nodes.connect(nodes.at(chosen)) : anyNodeFor(call, now);
+        sendOn(chosen != null ? nodes.connect(nodes.at(chosen)) : anyNodeFor(call, now), call, now);
+    }
+
+    private void sendOn(@Nullable Connection connection, Call call, long now) {
         if (connection == null) {
             Reply.Rejected rejection = nodes.finalRejection();
             goElsewhere(
@@ -74,16 +139,11 @@ final class LocalCalls {
             call.connection = connection;
             call.sentUnder = catalog.newest();
             call.sentAt = now;
-            call.answeredBefore = connection.readWindow.answered();
-            call.sendOn(connection, now + patienceOf(call));
+            call.sendOn(connection, canMove(call) ? Math.min(call.runBy(), now + Timing.READ_PATIENCE) : call.runBy());
             inFlight.add(call);
             connection.localCalls++;
             connection.lastUsed = now;
         }
-    }
-
-    private static long patienceOf(Call sent) {
-        return Math.min(sent.runBy() - sent.sentAt, canMove(sent) ? Timing.READ_PATIENCE : Timing.NEVER);
     }
 
     private @Nullable Connection sharedReader(long now) {
@@ -103,7 +163,7 @@ final class LocalCalls {
         Connection best = (call.command instanceof Command.Read read && read.stale()) || call.asksLateNames()
                 ? nodes.staleReader(now, call.tried)
                 : nodes.reader(now, call.tried);
-        return best != null && best == locator.manager() && (call.prefersFollower || session.hasReadsQueued())
+        return call.prefersFollower && best != null && best == locator.manager()
                 ? nodes.readerBesides(best, now)
                 : best;
     }
@@ -147,11 +207,17 @@ final class LocalCalls {
         Call sent = settle(done.sequence());
         if (sent != null) {
             Connection from = connectionOf(sent);
-            from.readWindow.onAnswered(from.lessDistance(timing.recent() - sent.sentAt), patienceOf(sent));
+            if (sent.command instanceof Command.Read) {
+                lastFlight = timing.recent() - sent.sentAt;
+                from.readWindow.onAnswered(
+                        from.lessDistance(lastFlight), sent.timeout, from.localCalls, timing.recent());
+                shedder.onServed();
+            }
             if (sent.prefersFollower) {
                 avoidIfFarBehind(connectionOf(sent).node, new Version(done.epoch(), done.position()));
             }
             sent.done(done, sent.namesOf(done, connectionOf(sent).schema(), catalog));
+            sendWhatFits();
         }
         return sent != null;
     }
@@ -175,6 +241,9 @@ final class LocalCalls {
             return false;
         }
         ErrorCode code = failed.code();
+        if (code.retryable()) {
+            connectionOf(sent).readWindow.shrink();
+        }
         if (sent.command instanceof Command.Admin) {
             sent.failed(failed);
         } else if (code == ErrorCode.UNAVAILABLE && sent.asksLateNames()) {
@@ -184,13 +253,16 @@ final class LocalCalls {
             goElsewhere(sent, failed);
         } else if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.TIMED_OUT) {
             connectionOf(sent).doubtClock();
-            if (code == ErrorCode.UNAVAILABLE || !connectionOf(sent).readWindow.onLate(sent.answeredBefore)) {
+            if (code == ErrorCode.UNAVAILABLE
+                    || !waitsForRoom(sent)
+                    || !connectionOf(sent).readWindow.isServing(timing.recent())) {
                 connectionOf(sent).node.avoidForReadsUntil = timing.now() + Timing.AVOID_READER;
             }
             goElsewhere(sent, failed);
         } else {
             onRefused.accept(sent, failed);
         }
+        sendWhatFits();
         return true;
     }
 
@@ -226,10 +298,12 @@ final class LocalCalls {
 
     void abandon(Predicate<Call> which, String why) {
         for (Call sent : take(which)) {
+            connectionOf(sent).readWindow.shrink();
             boolean hasLeft = connectionOf(sent).welcomed();
             String asked = connectionOf(sent).node.address + (hasLeft ? "" : ": " + Connection.NO_WELCOME);
             sent.abandon(hasLeft, why + " (asked " + asked + ")");
         }
+        LeaderSession.take(unsent, which).forEach(call -> call.abandon(false, why));
     }
 
     private List<Call> take(Predicate<Call> which) {

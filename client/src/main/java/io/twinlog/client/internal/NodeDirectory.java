@@ -181,12 +181,7 @@ final class NodeDirectory {
 
     private @Nullable Connection ifWell(KnownNode node, long now) {
         Connection connection = now < node.avoidForReadsUntil ? null : connectIfRested(node, now);
-        return connection != null
-                        && node.problem == null
-                        && !connection.suspect(now)
-                        && connection.readWindow.admits(connection.localCalls)
-                ? connection
-                : null;
+        return connection != null && node.problem == null && !connection.suspect(now) ? connection : null;
     }
 
     /** Returns the reason if this client must not use the node. */

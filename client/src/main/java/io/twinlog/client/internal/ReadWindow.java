@@ -1,42 +1,36 @@
 package io.twinlog.client.internal;
 
 /**
- * How many reads one node may have from this client. Refusing a read costs the node time too, so once its queue has made one late, it gets
- * only as many as it can serve. The others go elsewhere, and at last wait in the client. See journal/fair-shares.md.
+ * How many reads one node may have from this client. Receiving and refusing a read costs the node time too, so it gets only as many as it
+ * answers in a third of the time for which they may wait there. See journal/bugs/refusing-reads-takes-a-nodes-time.md.
  */
 final class ReadWindow {
-    private static final int LEAST = 16;
+    private static final int LEAST = 32;
+    private static final int FIRST = 256;
+    private static final long SERVING_FOR = 100 * Timing.MS;
 
-    private int size = Integer.MAX_VALUE;
-    private int answered;
+    private int size = FIRST;
+    private long servingUntil;
+
+    /** Whether the node has just answered a read, so that a late one only shows that it is busy. */
+    boolean isServing(long now) {
+        return now < servingUntil;
+    }
 
     boolean admits(int inFlight) {
         return inFlight < size;
     }
 
-    /** A count that may wrap. */
-    int answered() {
-        return answered;
-    }
-
-    /** @param patience how long the read was allowed to wait */
-    void onAnswered(long waited, long patience) {
-        answered++;
-        if (size < LeaderSession.MOST_CALLS && waited < patience / 3) {
+    void onAnswered(long waited, long timeout, int inFlight, long now) {
+        servingUntil = now + SERVING_FOR;
+        if (waited > Math.min(timeout, Timing.READ_PATIENCE) / 3) {
+            shrink();
+        } else if (2 * inFlight >= size && size < LeaderSession.MOST_CALLS) {
             size++;
         }
     }
 
-    /**
-     * Returns false if the node served too few reads meanwhile for its queue to be the cause.
-     *
-     * @param answeredBefore the count when the late read was sent
-     */
-    boolean onLate(int answeredBefore) {
-        int half = (answered - answeredBefore) / 2;
-        if (half >= LEAST) {
-            size = Math.min(size, half);
-        }
-        return half >= LEAST;
+    void shrink() {
+        size = Math.max(LEAST, size - 1);
     }
 }

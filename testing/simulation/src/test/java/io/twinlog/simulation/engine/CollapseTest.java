@@ -35,9 +35,23 @@ class CollapseTest extends EngineScenario {
         COLD_READS,
         SCANS,
         READS,
-        /** The peak of these uses every node. */
+        /** The peak of these three uses every node. */
         SPREAD_READS,
-        TRANSACTIONS
+        SPREAD_STALE_READS,
+        SPREAD_COLD_READS,
+        TRANSACTIONS;
+
+        boolean isCold() {
+            return this == COLD_READS || this == SPREAD_COLD_READS;
+        }
+
+        boolean isSpread() {
+            return this == SPREAD_READS || this == SPREAD_STALE_READS || this == SPREAD_COLD_READS;
+        }
+
+        boolean scansMemory() {
+            return this == SCANS || this == READS || (isSpread() && !isCold());
+        }
     }
 
     private final Prepared memoryWrite = addTo(MEMORY);
@@ -88,24 +102,23 @@ class CollapseTest extends EngineScenario {
         "READS,4000",
         "SPREAD_READS,300",
         "SPREAD_READS,4000",
+        "SPREAD_STALE_READS,300",
+        "SPREAD_STALE_READS,4000",
+        "SPREAD_COLD_READS,300",
+        "SPREAD_COLD_READS,4000",
         "TRANSACTIONS,300",
         "TRANSACTIONS,4000"
     })
     void nearlyThePeakIsAnsweredAndAllIsNormalTwoSecondsLater(Kind offered, int timeoutMs) {
         kind = offered;
-        if (kind == Kind.BULK_DISK_WRITES || kind == Kind.COLD_READS) {
+        if (kind == Kind.BULK_DISK_WRITES || kind.isCold()) {
             create(diskTable(PAIRS).key("id", ColumnType.STRING).key("number", ColumnType.INT64));
-            cluster.nodes()
-                    .forEach(node -> node.tableDisk().setSlowness(kind == Kind.COLD_READS ? 40 * MILLISECOND : 0));
+            cluster.nodes().forEach(node -> node.tableDisk().setSlowness(kind.isCold() ? 40 * MILLISECOND : 0));
         }
         load(1000, (steps, number) -> steps.put(MEMORY, row(numbered(number), 0)));
         clients = many(6, number -> connect(number).withTimeout(Duration.ofMillis(timeoutMs)));
         long copies = cluster.world().trace().count(Coverage.MEMORY_COPY_BEGUN);
-        cluster.nodes()
-                .forEach(node -> node.setNanosPerRow(
-                        kind == Kind.SCANS || kind == Kind.READS || kind == Kind.SPREAD_READS
-                                ? MICROSECOND / 2
-                                : 4 * MICROSECOND));
+        cluster.nodes().forEach(node -> node.setNanosPerRow(kind.scansMemory() ? MICROSECOND / 2 : 4 * MICROSECOND));
         double peak = peakPerSecond();
 
         offer(10 * peak, 1);
@@ -147,7 +160,7 @@ class CollapseTest extends EngineScenario {
     private Twinlog connect(int number) {
         String address =
                 cluster.nodes().get(number % cluster.nodes().size()).seat().address();
-        return cluster.connect(options -> kind == Kind.SPREAD_READS ? options.readFrom(List.of(address)) : options);
+        return cluster.connect(options -> kind.isSpread() ? options.readFrom(List.of(address)) : options);
     }
 
     private double peakPerSecond() {
@@ -191,6 +204,8 @@ class CollapseTest extends EngineScenario {
             case COLD_READS -> client.runAsync(coldRead, Arguments.of(key));
             case SCANS -> client.runAsync(scan, Arguments.none());
             case READS, SPREAD_READS -> client.reads().runAsync(scan, Arguments.none());
+            case SPREAD_STALE_READS -> client.staleReads().runAsync(scan, Arguments.none());
+            case SPREAD_COLD_READS -> client.reads().runAsync(coldRead, Arguments.of(key));
             case TRANSACTIONS ->
                 client.transactAsync(tx -> tx.getAsync(MEMORY, id(key)).thenApply(_ -> tx.put(MEMORY, row(key, 1))));
         };
