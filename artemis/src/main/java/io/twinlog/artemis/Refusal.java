@@ -12,6 +12,7 @@ import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUS
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE_5;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_USE_ANOTHER_SERVER;
 
+import io.netty.handler.codec.mqtt.MqttConnAckMessage;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
@@ -47,6 +48,13 @@ enum Refusal {
             case BAD_ID, ID_IN_USE -> BAD_ID;
             case LIMIT -> OVER_LIMIT;
         };
+    }
+
+    /** Whether it is Artemis's answer to a login that has failed. */
+    static boolean deniesLogin(Object packet) {
+        MqttConnectReturnCode code =
+                packet instanceof MqttConnAckMessage answer ? answer.variableHeader().connectReturnCode() : null;
+        return code == BY_ARTEMIS.inMqtt3 || code == BAD_USER.inMqtt5;
     }
 
     MqttMessage answer(boolean speaksMqtt5) {

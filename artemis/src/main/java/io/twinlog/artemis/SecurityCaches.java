@@ -29,14 +29,14 @@ record SecurityCaches(ActiveMQServer server) {
         return false;
     }
 
-    /** A denial may be older than the user, or date from an outage. Returns whether there was any. */
-    boolean forgetDenials() {
-        return forgetLogins(entry -> !entry.getA());
+    /** A denial may be older than the user, or date from an outage. */
+    void forgetDenials() {
+        forgetLogins(entry -> !entry.getA());
     }
 
-    private boolean forgetLogins(Predicate<Pair<Boolean, Subject>> which) {
-        return server.getSecurityStore() instanceof SecurityStoreImpl security
-                && security.getAuthenticationCache() != null
-                && security.getAuthenticationCache().asMap().values().removeIf(which);
+    private void forgetLogins(Predicate<Pair<Boolean, Subject>> which) {
+        if (server.getSecurityStore() instanceof SecurityStoreImpl security && security.getAuthenticationCache() != null) {
+            security.getAuthenticationCache().asMap().values().removeIf(which);
+        }
     }
 }

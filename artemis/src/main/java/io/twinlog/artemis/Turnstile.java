@@ -197,7 +197,12 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
     private void askArtemis(Connection own) {
         then(artemis.objection(own.login(), connect().payload(), speaksMqtt5), objection -> {
             ticket.leave();
-            objection.ifPresentOrElse(this::closeWith, () -> onAccepted(own));
+            if (objection.isPresent() && (own.login().hasEnded() || store.broker.db().isClosed())) {
+                // Its user has changed or its broker is stopping, which the login module can only answer with a denial.
+                refuse(Refusal.UNAVAILABLE);
+            } else {
+                objection.ifPresentOrElse(this::closeWith, () -> onAccepted(own));
+            }
         });
     }
 
@@ -285,7 +290,9 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
 
     @Override
     public void write(ChannelHandlerContext unused, Object packet, ChannelPromise promise) {
-        var unusedWrite = context().write(packet, promise);
+        // Artemis has just accepted this login. If its second thought lasts, the next CONNECT hears so.
+        boolean isSecondThought = state == State.CONNECTING && Refusal.deniesLogin(packet);
+        var unusedWrite = context().write(isSecondThought ? Refusal.UNAVAILABLE.answer(speaksMqtt5) : packet, promise);
         if (state == State.CONNECTING && packet instanceof MqttConnAckMessage) {
             state = State.OPEN;
             ticket.leave();

@@ -3,6 +3,7 @@ package io.twinlog.artemis;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.security.Principal;
+import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,10 @@ public final class TwinlogLoginModule implements LoginModule {
             return true;
         } catch (IOException | UnsupportedCallbackException failure) {
             throw (LoginException) new LoginException(failure.getMessage()).initCause(failure);
+        } finally {
+            password.clearPassword();
+            // The JDK blanks the password of an unreachable callback, even while getPassword is copying it.
+            Reference.reachabilityFence(password);
         }
     }
 

@@ -115,11 +115,11 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
 
     private synchronized void close() {
         Store closing = store;
-        store = null;
-        RUNNING.remove(this);
         if (closing != null) {
             closing.close();
         }
+        store = null;
+        RUNNING.remove(this);
     }
 
     /** Artemis calls this on the connection's own thread, before it has decoded a packet. */

@@ -75,9 +75,8 @@ record Vetting(
         try {
             return validate(client);
         } catch (ActiveMQSecurityException denied) {
-            if (!new SecurityCaches(server).forgetDenials()) {
-                throw denied;
-            }
+            // Even if none is left, another client may just have removed the denial that this one met.
+            new SecurityCaches(server).forgetDenials();
             return validate(client);
         }
     }

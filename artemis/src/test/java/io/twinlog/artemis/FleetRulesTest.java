@@ -11,6 +11,7 @@ import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
 import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
 import io.netty.handler.codec.mqtt.MqttVersion;
+import io.netty.util.internal.PlatformDependent;
 import io.twinlog.broker.BrokerTables;
 import io.twinlog.broker.Devices;
 import io.twinlog.broker.Policies;
@@ -83,6 +84,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Permissions, limits, kicks, sessions and queues on two real brokers that share nothing but Twinlog, with Paho as the client. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FleetRulesTest {
+    private static final Map<String, Integer> LOGINS_UNTIL_ONE_FAILS = new ConcurrentHashMap<>();
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Set<TopicList> BOTH = Set.of(TopicList.PUBLISH, TopicList.SUBSCRIBE);
     private static final int REFUSED = 0x80;
@@ -175,8 +177,19 @@ class FleetRulesTest {
             modules.addUser(user, "key");
             modules.addRole(user, "devices");
         }
-        ActiveMQServer server = ActiveMQServers.newActiveMQServer(
-                configuration, null, new ActiveMQJAASSecurityManager(InVMLoginModule.class.getName(), modules), true);
+        var security = new ActiveMQJAASSecurityManager(InVMLoginModule.class.getName(), modules) {
+            @Override
+            public String getUserFromSubject(javax.security.auth.Subject subject) {
+                String user = super.getUserFromSubject(subject);
+                Integer left = LOGINS_UNTIL_ONE_FAILS.computeIfPresent(String.valueOf(user), (same, count) -> count - 1);
+                if (left != null && left == 0) {
+// Only this method is also called for a login that Artemis has cached.
+PlatformDependent.throwException(new ActiveMQSecurityException());
+}
+return user;
+            }
+        };
+        ActiveMQServer server = ActiveMQServers.newActiveMQServer(configuration, null, security, true);
         OPENED.add(0, server::stop);
         server.start();
         return new Artemis(server, port);
@@ -588,6 +601,17 @@ class FleetRulesTest {
                 transaction.update("fleet_users", with("name", "moved").and("roles", "")));
 
         assertThat(device(east, "moved", "moved", true).subscribe("news")).isEqualTo(REFUSED);
+    }
+
+    @Test
+    void aPassingFailureOfArtemissLoginIsNoVerdictOnTheUser() throws Exception {
+        addUser("unlucky", "#");
+        LOGINS_UNTIL_ONE_FAILS.put("unlucky", 1);
+        device(east, "unlucky", "unlucky", true).client.disconnect();
+
+        LOGINS_UNTIL_ONE_FAILS.put("unlucky", 2);
+        assertThat(answer(east, "unlucky", "unlucky")).isEqualTo(MqttException.REASON_CODE_BROKER_UNAVAILABLE);
+        assertThat(device(east, "unlucky", "unlucky", true).client.isConnected()).isTrue();
     }
 
     @Test

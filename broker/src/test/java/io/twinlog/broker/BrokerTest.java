@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -362,6 +363,19 @@ class BrokerTest {
         findsAStaleSession(broker("other"), true, false);
 
         assertThat(findsAStaleSession(home, false, true)).isTrue();
+    }
+
+    @Test
+    void aCleanStartDuringTheFirstAuditEndsAnOlderSession() throws Exception {
+        Broker home = broker("home");
+        home.sessionAudit().list(List.of("expired"), true);
+        Set<String> older = new HashSet<>(Set.of("pump"));
+        IntStream.range(0, 100).forEach(number -> older.add("valve" + number));
+
+        home.sessionAudit().run(older, clientId -> findsAStaleSession(broker("other"), true, false));
+
+        assertThat(findsAStaleSession(home, false, true)).isTrue();
+        assertThat(db.get(tables + "_sessions", with("client", ""))).isEmpty();
     }
 
     @ParameterizedTest
