@@ -45,7 +45,7 @@ During the runs of 14bd3e67 another benchmark used the other nine cores, and the
 So the changes save about a fifth of a warm broker's CPU, and no time that these runs can show. With the default hash the plugin gains by checking one of its four blocks.
 Most later rounds took about 1.25 s even on stock Artemis, and one took 0.3 s. They probably include a second in which TCP repeats a SYN that found the backlog full, which would flatter every ratio.
 
-**One device with the right password got CONNACK 5**, in the round that failed. That [is open](bugs/one-right-password-was-refused.md).
+**One device with the right password got CONNACK 5**, in the round that failed. That [is fixed](bugs/one-right-password-was-refused.md).
 
 **50,000 devices and three brokers have no quiet figure**, since those runs were cut off after 45 s with none printed. On eight crowded cores, before the last change and with no slow hash, three rounds took 47, 27 and 17 s, against 22, 22 and 15 s for stock Artemis.
 

@@ -60,7 +60,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Rows of `mqtt_sessions` outlived their sessions](rows-outlive-expired-sessions.md) | Fixed |
 | [In a storm, closes held the threads that a publish needs](b1-closes-hold-the-brokers-pool.md) | Fixed |
 | [No clean start ends a session that Aedes stored before it had the adapter](aedes-lists-no-older-sessions.md) | Fixed |
-| [In a storm, Artemis refused one right password](one-right-password-was-refused.md) | Open |
+| [In a storm, Artemis refused one right password](one-right-password-was-refused.md) | Fixed |
 | [On Artemis, retained messages passed by the permissions](retained-messages-pass-by-permissions.md) | Fixed |
 | [On Artemis, a topic with a backslash was judged as another](a-backslash-escapes-a-denial.md) | Fixed |
 | [A delayed will went by old permissions](a-delayed-will-keeps-old-permissions.md) | Fixed |

@@ -52,8 +52,9 @@ enum Refusal {
 
     /** Whether it is Artemis's answer to a login that has failed. */
     static boolean deniesLogin(Object packet) {
-        MqttConnectReturnCode code =
-                packet instanceof MqttConnAckMessage answer ? answer.variableHeader().connectReturnCode() : null;
+        MqttConnectReturnCode code = packet instanceof MqttConnAckMessage answer
+                ? answer.variableHeader().connectReturnCode()
+                : null;
         return code == BY_ARTEMIS.inMqtt3 || code == BAD_USER.inMqtt5;
     }
 

@@ -35,7 +35,8 @@ record SecurityCaches(ActiveMQServer server) {
     }
 
     private void forgetLogins(Predicate<Pair<Boolean, Subject>> which) {
-        if (server.getSecurityStore() instanceof SecurityStoreImpl security && security.getAuthenticationCache() != null) {
+        if (server.getSecurityStore() instanceof SecurityStoreImpl security
+                && security.getAuthenticationCache() != null) {
             security.getAuthenticationCache().asMap().values().removeIf(which);
         }
     }

@@ -197,7 +197,8 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
     private void askArtemis(Connection own) {
         then(artemis.objection(own.login(), connect().payload(), speaksMqtt5), objection -> {
             ticket.leave();
-            if (objection.isPresent() && (own.login().hasEnded() || store.broker.db().isClosed())) {
+            if (objection.isPresent()
+                    && (own.login().hasEnded() || store.broker.db().isClosed())) {
                 // Its user has changed or its broker is stopping, which the login module can only answer with a denial.
                 refuse(Refusal.UNAVAILABLE);
             } else {

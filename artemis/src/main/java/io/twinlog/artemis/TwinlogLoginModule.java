@@ -2,8 +2,8 @@ package io.twinlog.artemis;
 
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
-import java.security.Principal;
 import java.lang.ref.Reference;
+import java.security.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

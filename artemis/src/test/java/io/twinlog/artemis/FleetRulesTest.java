@@ -181,12 +181,13 @@ class FleetRulesTest {
             @Override
             public String getUserFromSubject(javax.security.auth.Subject subject) {
                 String user = super.getUserFromSubject(subject);
-                Integer left = LOGINS_UNTIL_ONE_FAILS.computeIfPresent(String.valueOf(user), (same, count) -> count - 1);
+                Integer left =
+                        LOGINS_UNTIL_ONE_FAILS.computeIfPresent(String.valueOf(user), (same, count) -> count - 1);
                 if (left != null && left == 0) {
-// Only this method is also called for a login that Artemis has cached.
-PlatformDependent.throwException(new ActiveMQSecurityException());
-}
-return user;
+                    // Only this method is also called for a login that Artemis has cached.
+                    PlatformDependent.throwException(new ActiveMQSecurityException());
+                }
+                return user;
             }
         };
         ActiveMQServer server = ActiveMQServers.newActiveMQServer(configuration, null, security, true);
@@ -611,7 +612,8 @@ return user;
 
         LOGINS_UNTIL_ONE_FAILS.put("unlucky", 2);
         assertThat(answer(east, "unlucky", "unlucky")).isEqualTo(MqttException.REASON_CODE_BROKER_UNAVAILABLE);
-        assertThat(device(east, "unlucky", "unlucky", true).client.isConnected()).isTrue();
+        assertThat(device(east, "unlucky", "unlucky", true).client.isConnected())
+                .isTrue();
     }
 
     @Test
