@@ -37,6 +37,7 @@ final class Prefetcher {
     private final Searches inBuckets = new Searches();
     private final Searches inTrees = new Searches();
     private final Searches amongTies = new Searches();
+    private final Searches amongSeparators = new Searches();
     /** These two are in the order of {@link #inTrees}. */
     private final long[] cells = new long[CAPACITY];
 
@@ -50,6 +51,11 @@ final class Prefetcher {
 
         void add(int search) {
             numbers[count++] = search;
+        }
+
+        void addIf(int search, boolean wanted) {
+            numbers[count] = search;
+            count += wanted ? 1 : 0;
         }
 
         /** Empties the list, so that it can be refilled from its start while it is read. Returns its old size. */
@@ -101,6 +107,7 @@ final class Prefetcher {
     void clear() {
         Arrays.fill(keys, 0, count, null);
         amongTies.count = 0;
+        amongSeparators.count = 0;
         inBuckets.count = 0;
         inTrees.count = 0;
         count = 0;
@@ -190,9 +197,38 @@ final class Prefetcher {
         for (int i = 0; i < entered; i++) {
             leave(numbers[i], cells[i], probes[i]);
         }
-        for (int i = 0; i < inTrees.count; i++) {
-            places[numbers[i]] = TaggedAddress.blockAt(places[numbers[i]]);
+        while (amongSeparators.count > 0) {
+            halveSeparators();
         }
+        for (int i = 0; i < inTrees.count; i++) {
+            places[numbers[i]] = TreeNode.child(places[numbers[i]], lows[numbers[i]]);
+        }
+    }
+
+    /** In an index with many rows for each value, most searches need a few whole separators, and each is a cache miss. */
+    private void halveSeparators() {
+        int[] numbers = amongSeparators.numbers;
+        int size = amongSeparators.restart();
+        for (int i = 0; i < size; i++) {
+            cells[i] = TreeNode.separator(places[numbers[i]], middleOf(numbers[i]));
+        }
+        for (int i = 0; i < size; i++) {
+            probes[i] = Memory.getLong(cells[i]) + Memory.getLong(cells[i] + SizeClass.LINE_BYTES / 2);
+        }
+        for (int i = 0; i < size; i++) {
+            int search = numbers[i];
+            RowKey key = keys[search];
+            int middle = middleOf(search);
+            // The side is as good as random, so this has no branch.
+            int below = KeyOrder.compare(key.array(), key.offset(), key.length(), cells[i]) >> 31;
+            highs[search] += (middle - highs[search]) & below;
+            lows[search] += (middle + 1 - lows[search]) & ~below;
+            amongSeparators.addIf(search, lows[search] < highs[search]);
+        }
+    }
+
+    private int middleOf(int search) {
+        return (lows[search] + highs[search]) >>> 1;
     }
 
     private boolean enter(int search, int position) {
@@ -220,14 +256,15 @@ final class Prefetcher {
         }
     }
 
-    /** From an inner node, leaves the cell of the child as the search's place. */
+    /** From an inner node, leaves the children that may have the key in {@link #lows} and {@link #highs}. */
     private void leave(int search, long cell, long probe) {
         long node = places[search];
         RowKey key = keys[search];
         int lower = TreeNode.indexOfCell(node, cell);
         if (TreeNode.isInner(node)) {
-            int child = TreeNode.settleChild(node, lower, probe, key.array(), key.offset(), key.length());
-            places[search] = TreeNode.childCell(node, child);
+            lows[search] = Math.min(lower, TreeNode.count(node));
+            highs[search] = TreeNode.endOfTies(node, lows[search], probe);
+            amongSeparators.addIf(search, lows[search] < highs[search]);
             inTrees.add(search);
             return;
         }
@@ -268,7 +305,7 @@ final class Prefetcher {
         for (int i = 0, size = amongTies.restart(); i < size; i++) {
             int search = amongTies.numbers[i];
             RowKey key = keys[search];
-            int middle = (lows[search] + highs[search]) >>> 1;
+            int middle = middleOf(search);
             int order = KeyOrder.compare(key.array(), key.offset(), key.length(), TreeNode.row(places[search], middle));
             if (order != 0) {
                 lows[search] = order > 0 ? middle + 1 : lows[search];

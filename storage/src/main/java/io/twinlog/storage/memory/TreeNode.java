@@ -178,13 +178,9 @@ final class TreeNode {
     }
 
     /** Finishes the search of an inner node, given the number of entries that are lower than the probe. */
-    static int settleChild(long node, int lower, long probe, byte[] key, int offset, int length) {
-        int count = count(node);
-        int low = Math.min(lower, count);
-        int high = low;
-        while (high < count && (Memory.getLong(entryCell(node, high)) ^ probe) >>> 1 == 0) {
-            high++;
-        }
+    private static int settleChild(long node, int lower, long probe, byte[] key, int offset, int length) {
+        int low = Math.min(lower, count(node));
+        int high = endOfTies(node, low, probe);
         while (low < high) {
             int middle = (low + high) >>> 1;
             if (KeyOrder.compare(key, offset, length, separator(node, middle)) < 0) {
@@ -194,6 +190,15 @@ final class TreeNode {
             }
         }
         return low;
+    }
+
+    /** The end of the run of an inner node's entries from {@code first} that only their separators can tell from the key. */
+    static int endOfTies(long node, int first, long probe) {
+        int end = first;
+        for (int count = count(node); end < count && (Memory.getLong(entryCell(node, end)) ^ probe) >>> 1 == 0; ) {
+            end++;
+        }
+        return end;
     }
 
     /** One step of a binary search, with no branch: moves the cell on by {@code step} entries if they are all lower. */
