@@ -25,6 +25,7 @@ final class EntryPrefetcher {
     }
 
     private final TableAccess access;
+    private final Prefetcher prefetcher;
     private final EntryKeys before = new EntryKeys();
     private final EntryKeys after = new EntryKeys();
     private final ByteSink oldValue = new ByteSink();
@@ -34,7 +35,8 @@ final class EntryPrefetcher {
     private int writeCount;
     private int entryCount;
 
-    EntryPrefetcher(TableAccess access) {
+    EntryPrefetcher(TableAccess access, Prefetcher prefetcher) {
+        this.prefetcher = prefetcher;
         this.access = access;
     }
 
@@ -54,7 +56,7 @@ final class EntryPrefetcher {
         return writeCount == 0;
     }
 
-    /** Notes the entries with the access. They stay valid until the next call. */
+    /** Notes the entries with the prefetcher. They stay valid until the next call. */
     void noteEntries() {
         if (entryBytes.array().length > KEPT_BYTES) {
             entryBytes = new ByteSink();
@@ -90,20 +92,20 @@ final class EntryPrefetcher {
         }
         for (int i = 0; i < indexes.length; i++) {
             if (before.has(i) && !before.isSameAt(i, after)) {
-                note(indexes[i], before.get(i));
+                note(indexes[i], before.get(i), access.peekedRow);
             }
             if (after.has(i)) {
-                note(indexes[i], after.get(i));
+                note(indexes[i], after.get(i), 0);
             }
         }
     }
 
-    private void note(SecondaryIndex index, RowKey entry) {
+    private void note(SecondaryIndex index, RowKey entry, long holder) {
         if (entryCount == entries.size()) {
             entries.add(new RowKey());
         }
         int at = entryBytes.size();
         entryBytes.writeRaw(entry.array(), entry.offset(), entry.length());
-        access.willNeed(index.entries(), entries.get(entryCount++).set(entryBytes.array(), at, entry.length(), 0));
+        prefetcher.addEntry(index.entries(), entries.get(entryCount++).set(entryBytes.array(), at, entry.length(), 0), holder);
     }
 }

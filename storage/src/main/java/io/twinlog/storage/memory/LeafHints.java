@@ -17,8 +17,9 @@ final class LeafHints {
     private static final int LEAF = 0;
     private static final int SEEN = LEAF + Long.BYTES;
     private static final int OWNER_AND_LENGTH = SEEN + Long.BYTES;
-    private static final int LOWER = OWNER_AND_LENGTH + Long.BYTES;
-    private static final int KEY = LOWER + 1;
+    private static final int LOW = OWNER_AND_LENGTH + Long.BYTES;
+    private static final int HIGH = LOW + 1;
+    private static final int KEY = HIGH + 1;
 
     private final TableSet set;
     /** Where each key's hint starts, by a hash of the key. Offsets count all the bytes that the ring was ever given. */
@@ -36,11 +37,8 @@ final class LeafHints {
         this.set = set;
     }
 
-    /**
-     * @param taggedLeaf the leaf, with the tag that the key has there
-     * @param lower the number of the leaf's entries with lower tags
-     */
-    void add(MemoryTable table, byte[] key, int offset, int length, long taggedLeaf, int lower, long leafSeen) {
+    /** The leaf's rows before {@code low} are below the key, and those from {@code high} on are above it. */
+    void add(MemoryTable table, byte[] key, int offset, int length, long leaf, int low, int high, long leafSeen) {
         if (length > MAX_KEY_BYTES) {
             return;
         }
@@ -48,10 +46,11 @@ final class LeafHints {
             startGeneration();
         }
         int at = (int) end & (RING_BYTES - 1);
-        WORD.set(ring, at + LEAF, taggedLeaf);
+        WORD.set(ring, at + LEAF, leaf);
         WORD.set(ring, at + SEEN, leafSeen);
         WORD.set(ring, at + OWNER_AND_LENGTH, ownerAndLength(table, length));
-        ring[at + LOWER] = (byte) lower;
+        ring[at + LOW] = (byte) low;
+        ring[at + HIGH] = (byte) high;
         System.arraycopy(key, offset, ring, at + KEY, length);
         starts[slotOf(table, key, offset, length)] = end;
         end += KEY + length;
@@ -71,7 +70,7 @@ final class LeafHints {
             return 0;
         }
         latest = at;
-        return TaggedAddress.block((long) WORD.get(ring, at + LEAF));
+        return (long) WORD.get(ring, at + LEAF);
     }
 
     long seen() {
@@ -80,14 +79,8 @@ final class LeafHints {
 
     /** Does a {@link TreeNode#search} of the leaf that was given last, which must not have changed. */
     int search(byte[] key, int offset, int length) {
-        long taggedLeaf = (long) WORD.get(ring, latest + LEAF);
-        return TreeNode.settleRow(
-                TaggedAddress.block(taggedLeaf),
-                ring[latest + LOWER],
-                TaggedAddress.tag(taggedLeaf),
-                key,
-                offset,
-                length);
+        long leaf = (long) WORD.get(ring, latest + LEAF);
+        return TreeNode.searchRows(leaf, ring[latest + LOW], ring[latest + HIGH], key, offset, length);
     }
 
     private void startGeneration() {

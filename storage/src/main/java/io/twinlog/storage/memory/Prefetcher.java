@@ -25,6 +25,8 @@ final class Prefetcher {
     private final RowKey[] keys = new RowKey[CAPACITY];
     private final int[] hashes = new int[CAPACITY];
     private final boolean[] withValues = new boolean[CAPACITY];
+    /** For an index entry that is known to exist, the row that probably holds it. Otherwise 0. */
+    private final long[] holders = new long[CAPACITY];
     /** The block that each search has reached. */
     private final long[] places = new long[CAPACITY];
     /** The latch of the node that each search came through, 0 at a root, or {@link #UNCHECKED}. */
@@ -77,7 +79,14 @@ final class Prefetcher {
         tables[count] = table;
         keys[count] = key;
         withValues[count] = withValue;
+        holders[count] = 0;
         hashes[count++] = hash;
+    }
+
+    /** @param holder the row that has the entry now, or 0 */
+    void addEntry(MemoryTable index, RowKey entry, long holder) {
+        add(index, 0, entry, true);
+        holders[count - 1] = holder;
     }
 
     void run() {
@@ -167,7 +176,8 @@ final class Prefetcher {
             long leaf = places[search];
             RowKey key = keys[search];
             int tag = TaggedAddress.tag(TreeNode.probe(leaf, key.array(), key.offset(), key.length()));
-            queueRows(search, TreeNode.endOfTags(leaf, 0, TreeNode.count(leaf), tag - 1));
+            latches[search] = UNCHECKED;
+            queueRows(search, TreeNode.endOfTags(leaf, 0, TreeNode.count(leaf), tag - 1), tag);
         }
     }
 
@@ -268,23 +278,38 @@ final class Prefetcher {
             inTrees.add(search);
             return;
         }
-        if (latches[search] != UNCHECKED) {
-            long taggedLeaf = TaggedAddress.of(TaggedAddress.tag(probe), node);
-            hints.add(tables[search], key.array(), key.offset(), key.length(), taggedLeaf, lower, seen[search]);
-        }
         // An insert or delete moves the later entries.
         warmer.addRange(cell, Math.max(1, TreeNode.count(node) + 1 - lower) * Long.BYTES);
-        queueRows(search, lower);
+        queueRows(search, lower, TaggedAddress.tag(probe));
     }
 
     /** Queues the rows of a leaf that, by their tags alone, may start with the key. */
-    private void queueRows(int search, int first) {
+    private void queueRows(int search, int first, int tag) {
         long leaf = places[search];
         RowKey key = keys[search];
-        int highestTag = TreeNode.highestTag(leaf, key.array(), key.offset(), key.length());
+        int highestTag = Math.max(tag, TreeNode.highestTag(leaf, key.array(), key.offset(), key.length()));
         lows[search] = first;
         highs[search] = TreeNode.endOfTags(leaf, first, TreeNode.count(leaf), highestTag);
+        if (holders[search] != 0) {
+            narrowToHolder(search);
+        }
         queueTies(search);
+    }
+
+    /** An entry that lies in a known row is told by its address, so no other row need be loaded. */
+    private void narrowToHolder(int search) {
+        RowKey key = keys[search];
+        long row = holders[search];
+        int bytes = Block.bytes(row);
+        for (int i = lows[search]; i < highs[search]; i++) {
+            long entry = TreeNode.row(places[search], i);
+            // Another thread may have freed the row, and used its block again.
+            if (Long.compareUnsigned(entry - row, bytes) < 0
+                    && KeyOrder.compare(key.array(), key.offset(), key.length(), entry) == 0) {
+                lows[search] = i;
+                highs[search] = i + 1;
+            }
+        }
     }
 
     private void queueTies(int search) {
@@ -299,6 +324,10 @@ final class Prefetcher {
         for (int i = low; i < high; i++) {
             warmer.addBlock(TreeNode.row(leaf, i));
         }
+        if (latches[search] != UNCHECKED) {
+            RowKey key = keys[search];
+            hints.add(tables[search], key.array(), key.offset(), key.length(), leaf, low, high, seen[search]);
+        }
     }
 
     private void halveTies() {
@@ -307,11 +336,9 @@ final class Prefetcher {
             RowKey key = keys[search];
             int middle = middleOf(search);
             int order = KeyOrder.compare(key.array(), key.offset(), key.length(), TreeNode.row(places[search], middle));
-            if (order != 0) {
-                lows[search] = order > 0 ? middle + 1 : lows[search];
-                highs[search] = order > 0 ? highs[search] : middle;
-                queueTies(search);
-            }
+            lows[search] = order < 0 ? lows[search] : middle + Integer.signum(order);
+            highs[search] = order > 0 ? highs[search] : middle + 1 + Integer.signum(order);
+            queueTies(search);
         }
     }
 }

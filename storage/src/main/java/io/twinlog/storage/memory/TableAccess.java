@@ -51,8 +51,11 @@ public final class TableAccess implements AutoCloseable {
     private final TableSet set;
     private final Mode mode;
     private final TableAccess unlatched;
+    /** The row that the last {@link #peek} found, or 0. It may be gone by now. */
+    long peekedRow;
+
     private final Prefetcher prefetcher;
-    private final EntryPrefetcher entryPrefetcher = new EntryPrefetcher(this);
+    private final EntryPrefetcher entryPrefetcher;
     /** One for each level of nesting, since a visitor may start another scan. */
     private RowScanner[] scanners = {};
 
@@ -83,6 +86,7 @@ public final class TableAccess implements AutoCloseable {
         keeper = new IndexKeeper(
                 cursor, editor, entryCursor, new RowEditor(set, allocator, latches, entryCursor, leastDepth));
         prefetcher = new Prefetcher(hints);
+        entryPrefetcher = new EntryPrefetcher(this, prefetcher);
         unlatched = mode == Mode.APPLYING && borrowed == null
                 ? new TableAccess(store, set, mode, new HeldLatches(0, 0), allocator)
                 : this;
@@ -305,6 +309,7 @@ public final class TableAccess implements AutoCloseable {
     public int peek(MemoryTable table, RowKey key, ByteSink out) {
         open(table, table.hashOf(key), key, KeyCursor.PEEK);
         long row = cursor.findRow(key.array(), key.offset(), key.length());
+        peekedRow = row;
         int start = out.size();
         int length = row == 0 ? ABSENT : RowLayout.appendGuessedValue(row, out);
         if (!cursor.isUnchanged()) {

@@ -144,13 +144,13 @@ final class TreeNode {
         int lower = Block.sizeClass(leaf) == SizeClass.LEAF
                 ? countLower(leaf, probe)
                 : countLower(leaf, probe, count(leaf));
-        return settleRow(leaf, lower, TaggedAddress.tag(probe), key, offset, length);
+        return searchRows(leaf, lower, endOfTags(leaf, lower, count(leaf), TaggedAddress.tag(probe)), key, offset, length);
     }
 
-    /** Finishes the search of a leaf, given the key's tag and the number of entries with lower ones. */
-    static int settleRow(long leaf, int lower, int tag, byte[] key, int offset, int length) {
-        int low = lower;
-        int high = endOfTags(leaf, low, count(leaf), tag);
+    /** Finishes the search of a leaf. The rows before {@code first} are below the key, and those from {@code end} on above it. */
+    static int searchRows(long leaf, int first, int end, byte[] key, int offset, int length) {
+        int low = first;
+        int high = end;
         while (low < high) {
             int middle = (low + high) >>> 1;
             int order = KeyOrder.compare(key, offset, length, row(leaf, middle));
