@@ -106,6 +106,7 @@ final class EntryPrefetcher {
         }
         int at = entryBytes.size();
         entryBytes.writeRaw(entry.array(), entry.offset(), entry.length());
-        prefetcher.addEntry(index.entries(), entries.get(entryCount++).set(entryBytes.array(), at, entry.length(), 0), holder);
+        prefetcher.addEntry(
+                index.entries(), entries.get(entryCount++).set(entryBytes.array(), at, entry.length(), 0), holder);
     }
 }

@@ -205,10 +205,6 @@ final class Prefetcher {
             advanceAll(entered, step);
         }
         for (int i = 0; i < entered; i++) {
-            queueLaterEntries(places[numbers[i]], cells[i]);
-        }
-        warmer.load();
-        for (int i = 0; i < entered; i++) {
             leave(numbers[i], cells[i], probes[i]);
         }
         while (amongSeparators.count > 0) {
@@ -270,15 +266,6 @@ final class Prefetcher {
         }
     }
 
-    /** They may tie with the key. In a leaf, an insert or a delete moves them all. */
-    private void queueLaterEntries(long node, long cell) {
-        if (TreeNode.isInner(node)) {
-            warmer.add(cell + SizeClass.LINE_BYTES);
-        } else {
-            warmer.addRange(cell, Math.max(1, TreeNode.count(node) + 1 - TreeNode.indexOfCell(node, cell)) * Long.BYTES);
-        }
-    }
-
     /** From an inner node, leaves the children that may have the key in {@link #lows} and {@link #highs}. */
     private void leave(int search, long cell, long probe) {
         long node = places[search];
@@ -291,6 +278,8 @@ final class Prefetcher {
             inTrees.add(search);
             return;
         }
+        // An insert or delete moves the later entries.
+        warmer.addRange(cell, Math.max(1, TreeNode.count(node) + 1 - lower) * Long.BYTES);
         queueRows(search, lower, TaggedAddress.tag(probe));
     }
 

@@ -144,7 +144,8 @@ final class TreeNode {
         int lower = Block.sizeClass(leaf) == SizeClass.LEAF
                 ? countLower(leaf, probe)
                 : countLower(leaf, probe, count(leaf));
-        return searchRows(leaf, lower, endOfTags(leaf, lower, count(leaf), TaggedAddress.tag(probe)), key, offset, length);
+        return searchRows(
+                leaf, lower, endOfTags(leaf, lower, count(leaf), TaggedAddress.tag(probe)), key, offset, length);
     }
 
     /** Finishes the search of a leaf. The rows before {@code first} are below the key, and those from {@code end} on above it. */
