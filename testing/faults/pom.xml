@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-broker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.twinlog</groupId>
       <artifactId>twinlog-bugs</artifactId>
       <scope>test</scope>
     </dependency>

@@ -2,9 +2,12 @@ package io.twinlog.faults;
 
 import io.twinlog.bench.load.LoadOptions;
 import io.twinlog.bench.wave.WaveOptions;
+import io.twinlog.faults.recorders.Recorders;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -31,6 +34,14 @@ final class FaultOptions {
     @Option(names = "--tls", description = "Give the nodes TLS and credentials.")
     boolean tls;
 
+    @Option(
+            names = "--record",
+            split = ",",
+            paramLabel = "FEATURE",
+            description =
+                    "What to record and check beside transactions: ${COMPLETION-CANDIDATES}. Default: all with --tls, or else watches.")
+    List<Recorders.Kind> features = new ArrayList<>();
+
     @Option(names = "--server-flag", paramLabel = "FLAG", description = "For every node, such as --memory=4g.")
     List<String> serverFlags = new ArrayList<>();
 
@@ -44,10 +55,20 @@ final class FaultOptions {
         if (!List.of(5, 7, 9).contains(nodes)) {
             throw new IllegalArgumentException("--nodes must be 5, 7 or 9");
         }
+        if (features.contains(Recorders.Kind.CREDENTIALS) && !tls) {
+            throw new IllegalArgumentException("--record credentials needs --tls");
+        }
         LoadOptions.require("--rate", rate, 1, 10_000_000);
         LoadOptions.require("--recorded-rate", recordedRate, 1, 1_000_000);
         LoadOptions.require("--seconds", seconds, 10, 86_400);
         wave.validate();
+    }
+
+    Set<Recorders.Kind> recorders() {
+        if (!features.isEmpty()) {
+            return EnumSet.copyOf(features);
+        }
+        return tls ? EnumSet.allOf(Recorders.Kind.class) : EnumSet.of(Recorders.Kind.WATCHES);
     }
 
     String describe() {

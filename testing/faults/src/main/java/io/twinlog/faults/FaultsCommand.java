@@ -68,7 +68,7 @@ public final class FaultsCommand implements Callable<Integer> {
     @Mixin
     FaultOptions options = new FaultOptions();
 
-    /** The main class is started again, with the same arguments, inside a private network. */
+    /** The main class is started again, with the same arguments, inside a private network, and for the recorders' commands. */
     public FaultsCommand(Class<?> main) {
         mainClass = main.getName();
     }
@@ -108,8 +108,8 @@ public final class FaultsCommand implements Callable<Integer> {
         if (names.isEmpty() == seats.isEmpty()) {
             throw new IllegalArgumentException("name scenarios (see --list), or give --connect, but not both");
         }
-        if (options.tls && !seats.isEmpty()) {
-            throw new IllegalArgumentException("--tls does not go with --connect");
+        if ((options.tls || !options.features.isEmpty()) && !seats.isEmpty()) {
+            throw new IllegalArgumentException("--tls and --record do not go with --connect");
         }
         if (faultLog != null && seats.isEmpty()) {
             throw new IllegalArgumentException("--fault-log goes with --connect");
@@ -119,7 +119,7 @@ public final class FaultsCommand implements Callable<Integer> {
     private void run(List<Scenario> scenarios, Path folder, Chronicle chronicle) throws IOException {
         try {
             if (seats.isEmpty()) {
-                ScenarioRun.run(scenarios, folder, options, chronicle);
+                ScenarioRun.run(scenarios, folder, options, mainClass, chronicle);
             } else {
                 OutsideRun.run(seats, faultLog, options, chronicle);
             }

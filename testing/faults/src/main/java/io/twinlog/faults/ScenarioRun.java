@@ -4,6 +4,7 @@ import static io.twinlog.faults.stage.BrokenExpectation.expect;
 
 import io.twinlog.bench.load.Figures;
 import io.twinlog.checker.history.History;
+import io.twinlog.faults.recorders.Recorders;
 import io.twinlog.faults.report.Chronicle;
 import io.twinlog.faults.report.Chronicle.Result.State;
 import io.twinlog.faults.scenarios.Scenario;
@@ -21,23 +22,28 @@ final class ScenarioRun {
 
     private final Stage stage;
     private final Load load;
+    private final Recorders recorders;
     private final Chronicle chronicle;
 
-    private ScenarioRun(Stage stage, Load load, Chronicle chronicle) {
+    private ScenarioRun(Stage stage, Load load, Recorders recorders, Chronicle chronicle) {
         this.stage = stage;
         this.load = load;
+        this.recorders = recorders;
         this.chronicle = chronicle;
     }
 
-    static void run(List<Scenario> scenarios, Path folder, FaultOptions options, Chronicle chronicle) {
+    static void run(
+            List<Scenario> scenarios, Path folder, FaultOptions options, String mainClass, Chronicle chronicle) {
         History history = new History();
         try (Site site = new Site(folder, options.nodes, options.serverFlags, options.tls)) {
             Runtime.getRuntime().addShutdownHook(new Thread(site::close));
             Stage stage = new Stage(site, chronicle, history, options.wave.seed);
             Load load = new Load(stage::clientOptions, options, chronicle, history);
             try (stage;
-                    load) {
-                ScenarioRun run = new ScenarioRun(stage, load, chronicle);
+                    load;
+                    Recorders recorders = new Recorders(stage, mainClass, options.wave.seed)) {
+                recorders.start(options.recorders());
+                ScenarioRun run = new ScenarioRun(stage, load, recorders, chronicle);
                 for (Scenario scenario : scenarios) {
                     if (Files.exists(folder.resolve(END_FILE))) {
                         chronicle.result(scenario.name(), chronicle.now(), State.SKIPPED, "the run was ended early");
@@ -46,6 +52,7 @@ final class ScenarioRun {
                     }
                 }
                 load.finish();
+                recorders.finish();
             } catch (RuntimeException e) {
                 chronicle.say("The wave had %,d wrong answers so far: %s"
                         .formatted(
@@ -80,6 +87,7 @@ final class ScenarioRun {
         stage.repair();
         long epoch = stage.expectCommits();
         awaitSteadyLoad();
+        recorders.settle();
         stage.nodes().takeExits().forEach(node -> faults.add(node + " exited by itself"));
         if (scenario.resets() != (epoch > epochBefore)) {
             faults.add(scenario.resets() ? "there was no reset" : "there was a reset");

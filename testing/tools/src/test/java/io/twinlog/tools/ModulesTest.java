@@ -48,7 +48,7 @@ class ModulesTest {
             Map.entry("testing/workload", List.of("client", "testing/checker")),
             Map.entry("testing/simulation", List.of("node", "registry", "testing/workload")),
             Map.entry("testing/measure", List.of("bench")),
-            Map.entry("testing/faults", List.of("testing/measure", "testing/workload")),
+            Map.entry("testing/faults", List.of("broker", "testing/measure", "testing/workload")),
             Map.entry("testing/peers", List.of("testing/measure")),
             Map.entry("testing/tools", List.of("cli", "testing/faults", "testing/simulation")));
 

@@ -6,6 +6,7 @@ import io.twinlog.launcher.FreePorts;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.LocalSecurity;
 import io.twinlog.launcher.NodeSpec;
+import io.twinlog.server.security.Certificates;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class Site implements AutoCloseable {
     private final List<String> names;
     private final List<NodeSpec> specs = new ArrayList<>();
     private final @Nullable PrivateNetwork network;
+    private final @Nullable LocalSecurity security;
     private final LocalCluster cluster;
 
     public Site(Path folder, int seats, List<String> serverFlags, boolean tls) {
@@ -38,8 +40,9 @@ public final class Site implements AutoCloseable {
             specs.add((network == null ? spec.withFlags(flags) : onHost(spec, network, flags))
                     .withJvmFlags(List.of(faultyDisk)));
         }
-        if (tls) {
-            addFlags(LocalSecurity.create(this.folder, hostNames()).flags());
+        security = tls ? LocalSecurity.create(this.folder, hostNames()) : null;
+        if (security != null) {
+            addFlags(security.flags());
         } else if (network != null) {
             addFlags(List.of("--insecure"));
         }
@@ -87,6 +90,16 @@ public final class Site implements AutoCloseable {
     /** Takes a stopped node out of the list that others are started with. */
     public void remove(String name) {
         cluster.forget(name);
+    }
+
+    /** Whether the node was added, and has not been removed since. */
+    public boolean has(String name) {
+        return cluster.nodes().stream().anyMatch(node -> node.name().equals(name));
+    }
+
+    /** Null unless the nodes have TLS and credentials. */
+    public @Nullable Certificates certificates() {
+        return security == null ? null : security.files();
     }
 
     public Path folder() {

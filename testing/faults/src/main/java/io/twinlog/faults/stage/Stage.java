@@ -39,7 +39,7 @@ public final class Stage implements AutoCloseable {
     private final Twinlog client;
     private final Probe probe;
     private final List<String> notes = new ArrayList<>();
-    private List<String> seats;
+    private volatile List<String> seats;
     private long seatedAt;
     private boolean trustDisks;
 

@@ -1,0 +1,127 @@
+package io.twinlog.faults.recorders;
+
+import io.twinlog.checker.features.CounterChecker;
+import io.twinlog.checker.features.Increment.Table;
+import io.twinlog.checker.history.Stamp;
+import io.twinlog.client.Scan;
+import io.twinlog.launcher.Waiting;
+import io.twinlog.protocol.Version;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Keeps a continuous backup, ends and restarts its process now and then, and at last restores tables from it. */
+final class BackupRecorder implements Recorder {
+    private static final int RANDOM_POINTS = 3;
+    private static final int POINTS_AT_RESETS = 4;
+    private static final int NO_CLUSTER_AT_THE_START = 4;
+    /** In commits of the counters, of which there are about a hundred a second. */
+    private static final int NEAR_AN_ERA = 6_000;
+
+    private final Context context;
+    private final Counters counters;
+    private final Path folder;
+    private final Version covered;
+    private final List<String> problems = new ArrayList<>();
+    private Process follower;
+    private int restarts;
+    private int restored;
+
+    BackupRecorder(Context context, Counters counters) {
+        this.context = context;
+        this.counters = counters;
+        folder = context.operator().file("backups");
+        context.operator().addCredential("backup", "backup:*");
+        follower = follow();
+        context.stage().await(() -> Files.exists(folder.resolve("00000001.changes")), "the backup did not begin");
+        covered = context.operator().root().reads().version();
+        context.loops().repeat(40_000, this::restart);
+    }
+
+    private Process follow() {
+        return context.operator().start("backup", "backup", "--follow", "--to=" + folder);
+    }
+
+    private void restart() {
+        if (!follower.isAlive() && follower.exitValue() != NO_CLUSTER_AT_THE_START) {
+            problems.add("the backup exited by itself with " + follower.exitValue());
+        }
+        context.end(follower);
+        context.loops().pause(5_000);
+        follower = follow();
+        restarts++;
+    }
+
+    @Override
+    public Judgement judge() {
+        restart();
+        CounterChecker checker = counters.checker();
+        List<Version> commits = List.copyOf(counters.diskCommits().tailSet(covered));
+        if (!Waiting.until(() -> restore(commits.getLast(), checker).code() == 0, Loops.PATIENCE)) {
+            problems.add("the backup never reached " + commits.getLast());
+        }
+        int refused = 0;
+        for (int point : points(commits)) {
+            Operator.Exit exit = restore(commits.get(point), checker);
+            if (isRightRefusal(exit.output(), commits, point, checker)) {
+                refused++;
+            } else if (exit.code() != 0) {
+                problems.add("a restore to " + commits.get(point) + " failed: " + exit.output());
+            }
+        }
+        return new Judgement(
+                "%d restarts, %d points restored, %d rightly refused".formatted(restarts, restored, refused), problems);
+    }
+
+    /** Places in the list: some just before and after resets, and some anywhere. */
+    private List<Integer> points(List<Version> commits) {
+        List<Integer> atResets = new ArrayList<>();
+        for (int i = 1; i < commits.size(); i++) {
+            if (commits.get(i - 1).epoch() < commits.get(i).epoch()) {
+                atResets.addAll(List.of(i - 1, i));
+            }
+        }
+        Collections.shuffle(atResets, context.random());
+        return Stream.concat(
+                        atResets.stream().limit(POINTS_AT_RESETS),
+                        context.random().ints(RANDOM_POINTS, 0, commits.size()).boxed())
+                .toList();
+    }
+
+    /** A reset can hide the order of the last commits before it, and a backup has a gap around a new era. */
+    private static boolean isRightRefusal(String message, List<Version> commits, int point, CounterChecker checker) {
+        IntFunction<Stamp> near =
+                offset -> Counters.stamp(commits.get(Math.clamp((long) point + offset, 0, commits.size() - 1)));
+        return (message.contains("a reset has left it unknown") && checker.isJustBeforeAReset(near.apply(0)))
+                || (message.contains("the backup has a gap")
+                        && CounterChecker.areOfDifferentEras(near.apply(-NEAR_AN_ERA), near.apply(NEAR_AN_ERA)));
+    }
+
+    private Operator.Exit restore(Version point, CounterChecker checker) {
+        Table table = context.anyOf(Counters.ON_DISK);
+        String copy = "restored_" + restored;
+        Operator.Exit exit = context.operator()
+                .run(
+                        "restore",
+                        "--from=" + folder,
+                        "--until=" + point,
+                        "--table=" + Counters.name(table),
+                        "--as=" + copy);
+        if (exit.code() == 0) {
+            restored++;
+            Map<Long, Long> counts = context.operator()
+                    .root()
+                    .reads()
+                    .list(Scan.of(copy))
+                    .collect(Collectors.toMap(Counters::writer, Counters::count));
+            problems.addAll(checker.checkRestored(table, Counters.stamp(point), counts));
+        }
+        return exit;
+    }
+}

@@ -1,0 +1,5 @@
+/** Users of the agent, watches, backups and credentials, which run beside any scenario and record what they are told. */
+@NullMarked
+package io.twinlog.faults.recorders;
+
+import org.jspecify.annotations.NullMarked;
