@@ -6,6 +6,7 @@ import io.twinlog.storage.offheap.Memory;
 import io.twinlog.storage.offheap.Touches;
 import java.util.Arrays;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,9 @@ final class LeaseRowIndex {
     private static final int MOST_PASSED = 2048;
     /** The blocks that one step of a walk passes over. */
     private static final int MOST_WALKED = 32 << 10;
+
+    /** The rows that one step enrols for other leases than the one visited. More would fill their lists faster than they empty. */
+    private static final int MOST_OF_OTHERS = 512;
 
     private static final int MOST_WAITING = 64;
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
@@ -124,20 +128,23 @@ final class LeaseRowIndex {
     }
 
     /**
-     * Enrols and visits the lease's rows among the next blocks of a walk. They are then found again, should their deletion fail.
-     * Returns false at the walk's end.
+     * Enrols the rows of some leases among the next blocks of a walk, and visits those of one. They are then found again, should
+     * their deletion fail. Returns false at the walk's end.
      */
-    boolean walk(HeapWalk walk, long lease, LeasedRowVisitor visitor) {
+    boolean walk(HeapWalk walk, LongHashSet leases, long visited, LeasedRowVisitor visitor) {
         // Enrolling may allocate, which leaves the walk valid, as any other write does.
-        for (int left = MOST_WALKED; left > 0; left--) {
+        for (int left = MOST_WALKED, ofOthers = 0; left > 0 && ofOthers < MOST_OF_OTHERS; left--) {
             long block = walk.next();
             if (block == 0) {
                 return false;
             }
-            MemoryTable table = tableIfRowOf(block, lease);
+            boolean wanted = Block.kind(block) == Block.ROW && leases.contains(leaseOf(block));
+            MemoryTable table = wanted ? set.live(Block.owner(block)) : null;
             if (table != null) {
                 enrol(block, 0);
-                if (!visitor.visit(table, keyOf(block), Block.valueLength(block))) {
+                if (leaseOf(block) != visited) {
+                    ofOthers++;
+                } else if (!visitor.visit(table, keyOf(block), Block.valueLength(block))) {
                     break;
                 }
             }

@@ -8,7 +8,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A store's tables, by the numbers that their blocks carry, and the state that all its accesses share. */
@@ -28,8 +27,7 @@ final class TableSet {
 
     final Queue<Long> leasesToForget = new ConcurrentLinkedQueue<>();
 
-    /** The walk of each lease that had no row list when it ended. */
-    private final Long2ObjectHashMap<HeapWalk> walks = new Long2ObjectHashMap<>();
+    private final LeaseWalk leaseWalk = new LeaseWalk(heap);
 
     private final AtomicLong reportedBytes = new AtomicLong();
     /** Each holder's latches, at the number of its bit. */
@@ -177,21 +175,17 @@ final class TableSet {
         completeLeaseRows();
         for (Allocator allocator : allocators) {
             if (allocator.leaseRows.relist(lease)) {
-                walks.put(lease, new HeapWalk(heap));
+                leaseWalk.add(lease);
             }
         }
         if (!Arrays.stream(allocators).allMatch(allocator -> allocator.leaseRows.visit(lease, visitor))) {
             return false;
         }
-        HeapWalk walk = walks.get(lease);
-        if (walk != null && !ownersAllocator.leaseRows.walk(walk, lease, visitor)) {
-            walks.remove(lease);
-        }
-        return walk == null;
+        return !leaseWalk.stepFor(lease, ownersAllocator.leaseRows, visitor);
     }
 
     void forgetLease(long lease) {
-        walks.remove(lease);
+        leaseWalk.remove(lease);
         completeLeaseRows();
         for (Allocator allocator : allocators) {
             allocator.leaseRows.forget(lease, ownersAllocator);

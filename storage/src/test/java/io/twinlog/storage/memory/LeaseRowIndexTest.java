@@ -7,8 +7,10 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Limits;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -107,6 +109,30 @@ class LeaseRowIndexTest {
         assertEmptiedExactly(2);
     }
 
+    /** A walk takes about sixty steps here. The leases differ in size, and end one after another. */
+    @Test
+    void unlistedLeasesThatEndTogetherShareAWalk() {
+        int leases = 40;
+        for (int key = 0; key < 240_000; key++) {
+            put(store.access(), key, key < 220_000 ? 1 + key % leases : leases, 0);
+        }
+        for (int key = 240_000; key < 2_000_000; key++) {
+            table.put(keyOf(key), new byte[] {0}, 0, 1, new ByteSink());
+        }
+
+        Queue<Long> ending = new ArrayDeque<>();
+        long steps = 0;
+        while (++steps <= leases || !ending.isEmpty()) {
+            long lease = steps <= leases ? steps : ending.remove();
+            if (!deleteSome(lease, 500)) {
+                ending.add(lease);
+            }
+        }
+
+        assertThat(leaseByKey).isEmpty();
+        assertThat(steps).isLessThan(1000);
+    }
+
     @Test
     void anUnlistedLeaseLosesEveryRowThoughRowsMoveAndDeletesFail() {
         SplittableRandom random = new SplittableRandom(1);
@@ -174,20 +200,24 @@ class LeaseRowIndexTest {
         assertThat(store.visitRowsOf(lease, (_, _, _) -> true))
                 .as("one step lists all")
                 .isTrue();
-        Set<Integer> found = new HashSet<>();
-        boolean complete;
-        do {
-            found.clear();
-            complete = store.visitRowsOf(lease, (_, key, _) -> {
-                found.add(new ByteSource(key).readInt());
-                return found.size() < 100;
-            });
-            for (int key : found) {
-                assertThat(leaseByKey).containsEntry(key, lease);
-                remove(store.access(), key);
-            }
-        } while (!complete || !found.isEmpty());
+        for (boolean emptied = false; !emptied; ) {
+            emptied = deleteSome(lease, 100);
+        }
         assertThat(leaseByKey.containsValue(lease)).as("a row is left").isFalse();
+    }
+
+    /** Returns whether a complete listing found nothing. */
+    private boolean deleteSome(long lease, int most) {
+        Set<Integer> found = new HashSet<>();
+        boolean complete = store.visitRowsOf(lease, (_, key, _) -> {
+            found.add(new ByteSource(key).readInt());
+            return found.size() < most;
+        });
+        for (int key : found) {
+            assertThat(leaseByKey).containsEntry(key, lease);
+            remove(store.access(), key);
+        }
+        return complete && found.isEmpty();
     }
 
     private void put(TableAccess access, int key, long lease, int bytes) {
