@@ -35,6 +35,9 @@ cpu: 2
 flags: []
 javaOptions: ""
 
+# Pods then start no node, so that `twinlog restore` or `recover` can work on their volumes.
+maintenance: false
+
 podAnnotations: {}
 nodeSelector: {}
 tolerations: []

@@ -2,6 +2,9 @@
 {{- if eq (empty .Values.tls.secret) (not .Values.insecure) }}
 {{- fail "Set either tls.secret or insecure" }}
 {{- end }}
+{{- if gt (len (include "twinlog.name" .)) 52 }}
+{{- fail (printf "Choose a shorter release name. Kubernetes makes no pods for %s, which has over 52 characters" (include "twinlog.name" .)) }}
+{{- end }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -55,6 +58,9 @@ spec:
       containers:
         - name: twinlog
           image: {{ required "Set image to the one that deploy/image/build has pushed" .Values.image | quote }}
+          {{- if .Values.maintenance }}
+          command: [bash, -c, "trap 'exit 0' TERM; sleep infinity & wait"]
+          {{- end }}
           args:
             - server
             - --name=$(POD_NAME)
@@ -99,6 +105,7 @@ spec:
             - {name: seat, containerPort: 7400}
             - {name: http, containerPort: 7401}
           {{- $scheme := ternary "HTTP" "HTTPS" .Values.insecure }}
+          {{- if not .Values.maintenance }}
           startupProbe:
             httpGet: {path: /v1/live, port: 7401, scheme: {{ $scheme }}}
             periodSeconds: 2
@@ -110,6 +117,7 @@ spec:
             timeoutSeconds: 10
             failureThreshold: 6
             terminationGracePeriodSeconds: 10
+          {{- end }}
           readinessProbe:
             httpGet: {path: /v1/ready, port: 7401, scheme: {{ $scheme }}}
             periodSeconds: 2
