@@ -26,6 +26,16 @@ On the same control plane, with that feature switched on and three of the five m
 
 Jib's usual layout starts Java directly, and so would lose the `twinlog` script's flags for each kind of command. The image therefore holds the release's own folder. Its Maven project has no dependencies, so it also builds from an unpacked release.
 
+## A second trial
+
+The manual was followed with the rendered pods as processes. These worked: an empty zone, the least memory, a secret of symbolic links that changes, a pod with a new address and no volume, growing and shrinking, and stopping after the names had gone.
+
+| Fault | Cure |
+| --- | --- |
+| No backup could be restored, since a node held every volume at all times | `maintenance`. An init container would serve neither `recover` nor a file that is copied in. Such pods keep the readiness probe, so a mistaken rollout stops after one |
+| A scrape of a pod's address failed the certificate's check. The test had put the addresses into its certificates | The manual and the test set `server_name` |
+| The manual's commands did not make the namespace, and forwarded a port in another | They now do |
+
 ## What was not tried
 
 No image registry was in reach, so the image was built only on an empty base, and ran on the machine's own `/usr` and JDK. No container engine, kubelet or Grafana took part.

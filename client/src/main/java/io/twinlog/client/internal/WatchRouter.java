@@ -198,9 +198,7 @@ public final class WatchRouter {
                 watch.after = new Version(done.epoch(), done.position());
             }
             watch.listener.onStarted(watch.after);
-        } else if (before.epoch() == done.epoch()
-                && before.epoch() == watch.history.epoch()
-                && before.differsFrom(watch.history)) {
+        } else if (before.epoch() == done.epoch() && reusesEpoch(before, watch.history)) {
             // The disks went back and the epoch was used again, so the node took the version for one of its own.
             skipTo(watch, new Version(done.epoch(), 0), watch.listener::onReset);
             return true;
@@ -209,12 +207,24 @@ public final class WatchRouter {
         return true;
     }
 
+    private static boolean reusesEpoch(HistoryId before, HistoryId now) {
+        return before.epoch() == now.epoch() && before.differsFrom(now);
+    }
+
+    private static HistoryId servedHistory(Subscription watch) {
+        return Objects.requireNonNull(watch.connection).schema().history();
+    }
+
     boolean onFailed(Reply.Failed failed) {
         Subscription watch = bySequence.get(failed.sequence());
         if (watch != null && failed.code().retryable()) {
             leaveNode(watch, failed.message());
         } else if (watch != null && watch.started && failed.code() == ErrorCode.NO_SUCH_TABLE) {
             endAsDroppedUnseen(watch);
+        } else if (watch != null && reusesEpoch(watch.history, servedHistory(watch))) {
+            // Its version may lie in that history's future. Any other refusal will come again.
+            watch.history = servedHistory(watch);
+            skipTo(watch, new Version(watch.history.epoch(), 0), watch.listener::onReset);
         } else if (watch != null) {
             cancel(watch);
             watch.listener.onEnded(failed);
@@ -376,7 +386,7 @@ public final class WatchRouter {
 
     /** A node learns the last drops before a reset only with the new epoch's schema. Below level 5 that records none. */
     private static boolean mayHaveMissedADrop(Subscription watch, long newEpoch) {
-        HistoryId known = Objects.requireNonNull(watch.connection).schema().history();
+        HistoryId known = servedHistory(watch);
         return !known.equals(HistoryId.UNKNOWN) && Math.max(known.epoch(), watch.checkedIn) < newEpoch;
     }
 

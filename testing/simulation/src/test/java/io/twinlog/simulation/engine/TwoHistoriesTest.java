@@ -169,6 +169,14 @@ class TwoHistoriesTest extends EngineScenario {
     }
 
     @Test
+    void soItIsIfTheNewHistoryHasYetToReachItsVersion() {
+        many(30, _ -> await(increment(db, "lost", DISK)));
+        watch(DISK);
+        bootFromSnapshot(other -> await(increment(other, "b", DISK)));
+        assertThat(heard).containsExactly("Gap", "Reset", "b");
+    }
+
+    @Test
     void itGetsAGapThoughThatEpochHasEndedAgain() {
         watch(DISK);
         await(increment(db, "lost", DISK));
