@@ -7,7 +7,7 @@
   The index comes from the node that starts the watch, so rows that were listed before its first change are covered too.
 - **Not chosen.** Looking up the last delivered change misses a watch that has had none. A gap after every power cut would end the use of the change log.
 - **Cost.** One disk entry after each reset, and about 25 bytes for each epoch and each read.
-- **Tests.** `ChangeLogTest.soItDoesIfNobodyHasToldTheNodes` and the one after it, and the last two of `TwoHistoriesTest`.
+- **Tests.** `ChangeLogTest.soItDoesIfNobodyHasToldTheNodes` and the one after it, and the last three of `TwoHistoriesTest`.
 
 ## What a bare version cannot tell
 
