@@ -1,11 +1,23 @@
-# The default memory holds 1,175 MiB of tables, and not 1,250 (open)
+# The default memory held 1,175 MiB of tables, and not 1,250
 
 - **Found by** a review of tests that had been loosened. 1993df14 lowered the figure in `HardInputsTest`.
-- **How it showed.** Release 0.3.0 allowed 1,251 MiB of memory tables in `2g`. Tables of that size no longer fit.
-- **Cause.** A busy node then passed its setting, so the share of everything else was raised.
-- **Fix.** None. [An earlier attempt](../counted-budget.md#the-share-was-too-small) to win the room back failed, and so did a second. 1,250 MiB needs 79 from another share:
-  - The tables' own margins cannot give it. All of the shared memory is 1,240 MiB, so it falls short even with no holes between rows and no window for the log.
-  - The heap has none to give. Its counted limits add up to all of it, and [the maps of leases](n-each-worker-keeps-a-map-of-leases.md) come on top.
-  - The process's share of 368 MiB would fall to 289, and the crowd has taken 348 of it on 32 cores. The guess was that the compiler, which now inlines less, had freed enough. But the crowd with 900 tables and 9,000 connections took a node of `1g` to 882 MiB with the old inlining and to 835 with the new, and another seed to 908 with the new. That is no sure gain of 59, let alone a margin.
-  - Those runs had eight busy cores, on which the old share passed too. So the 116 MiB that they left free prove nothing, and no run on 32 idle cores was made. A node that passes its container's limit is killed, so the share stays.
-- **Test.** `HardInputsTest.theDefaultMemoryHolds1250MebibytesOfTables`, which is expected to fail. The lower figure is still checked too.
+- **How it showed.** Release 0.3.0 allowed 1,251 MiB of memory tables in `2g`. Tables of that size no longer fitted.
+- **Cause.** A busy node then passed its setting, so the share of everything else [was raised](../counted-budget.md#the-share-was-too-small).
+- **Fix.** Two shares had come to be larger than their use. The tables have 1,251 MiB of `2g` again, and 268 of `1g`.
+
+  | share, MiB | was | is | why it could fall |
+  | --- | --- | --- | --- |
+  | The heap | 352 | 320 | With every count at its limit and 900 wide tables, 145 are live, where 191 were. The pools and a large run add 160 |
+  | The rest of the process | 368 | 320 | Since less is inlined, the compilers' working memory peaks at 19 to 34, where it took 80 to 111 |
+
+- **Measured** with the crowd, on three nodes with full tables and TLS. Their JVMs were told of 32 cores, and shared eight busy ones. Each row is one run of 25 or 30 s.
+
+  | setting | connections | the fullest node, MiB | left |
+  | --- | --- | --- | --- |
+  | `1g`, the old shares | 3,100 | 866; 926 | 158; 98 |
+  | `1g` | 9,100 | 947 | 77 |
+  | `2g` | 9,200 | 1,969 | 79 |
+
+- **Cost.** A node has less to spare, and an embedded application's heap counts against its container 32 MiB sooner. No run was made on 32 idle cores.
+- **Tried in vain.** Fewer compiler threads helped the median and not the worst run. The tables' own margins could give only 10 MiB. Two earlier attempts compared whole processes, whose peaks differ by 60 MiB from run to run. The JVM's own tracking of each part showed what had shrunk.
+- **Test.** `HardInputsTest.theDefaultMemoryHolds1250MebibytesOfTables`. `CrowdTest` checks the whole process, and `HeavyCrowdTest` now runs on a heap of 288 MiB.

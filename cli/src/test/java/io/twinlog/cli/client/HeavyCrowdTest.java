@@ -22,7 +22,7 @@ class HeavyCrowdTest {
 
     /** The node has a large machine's threads, and 32 MiB less heap than it is shipped with. It exits if that runs out. */
     private static final List<String> JVM_FLAGS =
-            List.of("-XX:ActiveProcessorCount=32", "-Xms320m", "-Xmx320m", "-Xmn64m");
+            List.of("-XX:ActiveProcessorCount=32", "-Xms288m", "-Xmx288m", "-Xmn64m");
 
     @Test
     void noMixOfLargeRequestsEndsANodeOrStopsASmallClient(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)

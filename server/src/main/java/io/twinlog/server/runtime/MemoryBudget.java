@@ -16,12 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record MemoryBudget(long totalBytes, long unlentBytes) {
     /** The Java heap holds only work in flight, so it has the same size on every node. */
-    public static final long HEAP_BYTES = 352 << 20;
+    public static final long HEAP_BYTES = 320 << 20;
     /**
      * About 160 MiB of classes, code, stacks and the collector's tables. The rest is for what comes and goes: the compilers'
-     * work, socket buffers, spare huge pages, and RocksDB's copies of a large write.
+     * work, TLS, socket buffers, spare huge pages, and RocksDB's copies of a large write. It counts on the limits on inlining in
+     * server.jvm. See journal/bugs/f4-less-room-for-tables.md.
      */
-    private static final long PROCESS_BYTES = 368 << 20;
+    private static final long PROCESS_BYTES = 320 << 20;
 
     /** A memtable takes a whole write whatever its own size, so a small store uses this much all the same. */
     private static final long LEAST_TABLE_STORE_BYTES = 64 << 20;

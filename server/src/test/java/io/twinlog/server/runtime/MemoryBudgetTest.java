@@ -23,8 +23,8 @@ class MemoryBudgetTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1024, 192", "1536, 499", "2048, 1175"})
-    void theDefaultHasRoomForTheTablesThatRelease04Took(long availableMib, long tableMib) {
+    @CsvSource({"1024, 268", "1536, 576", "2048, 1251"})
+    void theDefaultHasRoomForTheTablesThatRelease03Took(long availableMib, long tableMib) {
         assertThat(MemoryBudget.within(availableMib << 20, null).memoryTableBytes() >> 20)
                 .isEqualTo(tableMib);
     }
