@@ -5,7 +5,6 @@ import static io.twinlog.cli.crowd.Stock.MEMORY;
 import static io.twinlog.client.Columns.with;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Twinlog;
 import io.twinlog.cluster.ClusterStatus;

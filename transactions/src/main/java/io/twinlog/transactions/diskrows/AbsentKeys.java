@@ -120,6 +120,10 @@ final class AbsentKeys {
                                 : hasher.tag(key.array(), key.offset(), key.length()));
     }
 
+    boolean hasFilter(int tableId) {
+        return complete.containsKey(tableId);
+    }
+
     /** A fetch has found no row. */
     void noteMiss(int tableId) {
         Table table = tables.get(tableId);

@@ -155,12 +155,18 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                     setStoreKey(storeKey, writes.tableId(), writes.array(), writes.keyOffset(), writes.keyLength());
                     recent.add(diskIndex, storeKey, writes);
                 }
-                cache.update(writes);
+                // A filter spares a new row the fetch that would have put it in the cache.
+                cache.update(writes, hasRoomToSpare() && absentKeys.hasFilter(writes.tableId()));
                 prefixes.follow(writes);
                 absentKeys.follow(writes);
             }
         }
         shareBudget();
+    }
+
+    /** Whether the cache may take rows that nobody has asked to read. */
+    private boolean hasRoomToSpare() {
+        return cache.usedBytes() <= cacheBytes / 4;
     }
 
     /** What the cache and the recent writes have taken from the system. */
@@ -443,7 +449,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
      * caught up with.
      */
     List<FetchResult> accept(List<FetchResult> results, boolean forRequest) {
-        boolean bulk = forRequest && results.size() > BULK_ROWS && cache.usedBytes() > cacheBytes / 4;
+        boolean bulk = forRequest && results.size() > BULK_ROWS && !hasRoomToSpare();
         List<FetchResult> usable = results.stream().filter(this::isUsable).toList();
         for (FetchResult found : usable) {
             boolean isRow = found.wanted().to() == null;

@@ -97,12 +97,17 @@ final class RowCache {
         }
     }
 
-    /** Applies a write to the cached row, if there is one. */
-    void update(Writes write) {
-        Table table = tables.get(write.tableId());
+    /**
+     * Applies a write to the cached row, if there is one.
+     *
+     * @param adds whether a row that is not cached becomes so
+     */
+    void update(Writes write, boolean adds) {
+        Table known = tables.get(write.tableId());
+        Table table = known == null && adds ? addTable(write.tableId()) : known;
         if (table != null) {
             RowKey key = table.rows.hashed(write.array(), write.keyOffset(), write.keyLength());
-            if (remove(table, key)) {
+            if (remove(table, key) || (adds && write.valueLength() != Writes.NONE)) {
                 put(table, key, write.array(), write.valueOffset(), write.valueLength());
             }
         }

@@ -150,6 +150,8 @@ class DiskRowsTest {
     @Test
     void aFilterOfAbsentKeysGrowsWithItsTable() {
         try (DiskRows rows = new DiskRows(safepoint, 1, 16 << 20, 3_000)) {
+            // The filter keeps its room, and the cache has too little to answer in its place.
+            rows.setBudget(10_000);
             DiskRows.Reader reader = rows.newReader();
             IntStream.range(0, 100).forEach(key -> accept(rows, TABLE.id(), key));
             IntStream.range(0, 2).forEach(_ -> rows.fillFilters(0, disk));

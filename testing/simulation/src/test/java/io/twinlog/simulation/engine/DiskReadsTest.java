@@ -108,6 +108,18 @@ class DiskReadsTest extends EngineScenario {
     }
 
     @Test
+    void rowsThatWereLoadedAreReadFromACacheThatHasRoomForThem() {
+        load(20_000, (steps, number) -> steps.put(DISK, row(numbered(number), 1)));
+        cluster.runFor(2 * SECOND);
+
+        long before = status(manager()).cacheMisses();
+        load(20_000, (steps, number) -> steps.get(DISK, id(numbered(number))).expect(with("count", 1)));
+        assertThat(status(manager()).cacheMisses() - before)
+                .as("only the rows from before the table had a filter")
+                .isLessThan(5_000);
+    }
+
+    @Test
     void aRowThatCameTooLateIsInTheCacheForTheRetry() {
         run(steps -> steps.put(DISK, row("a", 1)));
         reset();
