@@ -22,7 +22,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Other files passed for Artemis's users](other-files-pass-for-artemis-users.md) | Fixed |
 | [On small machines, faults that come close together make calls late](f1-faults-close-together-make-calls-late.md) | Open |
 | [One run of churn paused all commits for a second](f3-one-pause-of-a-second.md) | Open |
-| [The default memory holds 1,175 MiB of tables, and not 1,250](f4-less-room-for-tables.md) | Open |
+| [The default memory held 1,175 MiB of tables, and not 1,250](f4-less-room-for-tables.md) | Fixed |
 | [In a storm of transactions, refusals come after their deadlines](f7-a-storm-of-transactions-ends-late.md) | Open |
 | [Under overload, followers fell behind and many calls were refused](f7-overload-pushes-followers-out.md) | Fixed |
 | [With a thousand clients in one process, calls end late](j8-a-thousand-clients-end-calls-late.md) | Open |
