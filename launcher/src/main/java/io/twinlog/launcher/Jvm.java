@@ -22,9 +22,14 @@ public final class Jvm {
     /** The flags for the start cache that the {@code twinlog} script has found. An agent would miss the cached classes. */
     static List<String> cacheFlags(List<String> others) {
         String cache = System.getenv("TWINLOG_NODE_CACHE");
+        // The JVM ignores the cache if the class path also has the test tools, which lie in another folder.
         return cache == null || others.stream().anyMatch(flag -> flag.startsWith("-javaagent"))
                 ? List.of()
-                : List.of("-XX:AOTCache=" + cache, "-Xlog:aot*=off,cds*=off");
+                : List.of(
+                        "-XX:AOTCache=" + cache,
+                        "-Xlog:aot*=off,cds*=off",
+                        "-cp",
+                        Path.of(cache).resolveSibling("lib") + "/*");
     }
 
     /** A process on this JVM's class path. */
