@@ -6,8 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.twinlog.checker.features.Connection;
 import io.twinlog.checker.features.Connection.Login;
+import io.twinlog.checker.features.Connection;
+import io.twinlog.checker.features.SessionChecker.Visit;
+import io.twinlog.checker.features.Span;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,7 @@ final class Adapter {
     private final String broker;
     private final LongSupplier clock;
     private final List<Connection> connections = new ArrayList<>();
+    private final SessionStore sessions = new SessionStore();
     private final Map<String, Device> live = new HashMap<>();
     private final Map<Long, Consumer<JsonNode>> unanswered = new HashMap<>();
     private @Nullable SocketChannel socket;
@@ -69,17 +73,28 @@ final class Adapter {
         return List.copyOf(connections);
     }
 
+    synchronized List<Visit> visits() {
+        return sessions.visits();
+    }
+
     /** @param stay after which the device leaves by itself, or null if it never does */
-    synchronized void admit(String client, Login login, @Nullable Duration stay) {
+    synchronized void admit(String client, Login login, SessionStore.Wish wish, @Nullable Duration stay) {
         if (socket == null) {
             return;
         }
         int number = connections.size();
         Connection asked = Connection.asked(broker, client, login, clock.getAsLong());
         connections.add(asked);
-        ask(Map.of("op", "admit", "client", client, "user", login.user(), "password", login.password()), answer -> {
+        Map<String, Object> request = new HashMap<>(Map.of("op", "admit", "client", client));
+        request.putAll(Map.of("user", login.user(), "password", login.password()));
+        request.putAll(Map.of("cleanStart", wish.cleanStart(), "keepSession", wish.keepSession()));
+        ask(request, answer -> {
+            boolean stale = answer.path("staleSession").asBoolean();
+            BiConsumer<Boolean, Span> visit = sessions.visit(client, wish, stale);
+            Consumer<Boolean> letIn = accepted -> visit.accept(accepted, new Span(asked.admission().start(), clock.getAsLong()));
             if (answer.has("error")) {
                 connections.set(number, asked.ended(refusal(answer), clock.getAsLong()));
+                letIn.accept(false);
                 return;
             }
             String id = answer.path("connection").asText();
@@ -87,9 +102,23 @@ final class Adapter {
             expect(
                     live.put(id, new Device(number, answer.path("ticket").asText())) == null,
                     "two connections are called " + id);
+            if (stale) {
+                confirmDiscarded(id, letIn);
+            } else {
+                letIn.accept(true);
+            }
             if (stay != null) {
                 after(stay, () -> drop(id, Connection.LEFT));
             }
+        });
+    }
+
+    private void confirmDiscarded(String id, Consumer<Boolean> letIn) {
+        ask(Map.of("op", "discarded", "connection", id), answer -> {
+            if (answer.has("error")) {
+                drop(id, Connection.LEFT);
+            }
+            letIn.accept(live.containsKey(id));
         });
     }
 

@@ -4,10 +4,13 @@ import static io.twinlog.faults.stage.BrokenExpectation.expect;
 
 import io.twinlog.broker.BrokerTables;
 import io.twinlog.broker.Devices;
-import io.twinlog.checker.features.Connection;
+import io.twinlog.broker.policy.Subject;
 import io.twinlog.checker.features.Connection.Login;
-import io.twinlog.checker.features.ConnectionChecker;
+import io.twinlog.checker.features.Connection;
 import io.twinlog.checker.features.ConnectionChecker.Kick;
+import io.twinlog.checker.features.ConnectionChecker;
+import io.twinlog.checker.features.SessionChecker.Visit;
+import io.twinlog.checker.features.SessionChecker;
 import io.twinlog.checker.features.Span;
 import io.twinlog.checker.features.Validity;
 import io.twinlog.client.Columns;
@@ -33,11 +36,12 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Collectors;
 
 /**
- * Two agents, which are ended and restarted now and then. Devices contend for client IDs on both, while an operator kicks them
+ * Two agents, which are frozen or restarted now and then. Devices contend for client IDs on both, while an operator kicks them
  * and changes their users. New users keep coming and old ones fall idle, so later traffic does not mend what went wrong.
  */
 final class AgentRecorder implements Recorder {
     private static final String USERS = BrokerTables.DEFAULT + "_users";
+    private static final String TENANT = "acme";
     private static final int IDS_OF_A_USER = 4;
 
     private final Context context;
@@ -50,7 +54,7 @@ final class AgentRecorder implements Recorder {
     private final Map<Login, Validity> logins = new ConcurrentHashMap<>();
     private final Queue<Kick> kicks = new ConcurrentLinkedQueue<>();
     private final Queue<String> problems = new ConcurrentLinkedQueue<>();
-    /** Restarts share it. They wait while the record settles, since one could mend what is wrong. */
+    /** Faults of agents share it. They wait while the record settles, since a restart could mend what is wrong. */
     private final ReadWriteLock calm = new ReentrantReadWriteLock();
 
     private final AtomicInteger restarts = new AtomicInteger();
@@ -59,6 +63,8 @@ final class AgentRecorder implements Recorder {
         this.context = context;
         Operator operator = context.operator();
         expect(operator.run("brokers", "init").code() == 0, "brokers init failed");
+        // It is never reached, but has the connections counted.
+        expect(operator.run("limits", "set", "1000000", "--tenant=" + TENANT).code() == 0, "limits set failed");
         operator.addCredential("broker", "write:" + BrokerTables.DEFAULT + "_*");
         db = operator.connect("broker");
         devices = new Devices(db, BrokerTables.DEFAULT);
@@ -69,7 +75,7 @@ final class AgentRecorder implements Recorder {
         loops.repeat(600, this::kick);
         loops.repeat(1_000, this::addUser);
         loops.repeat(1_500, this::changeUser);
-        agents.forEach(agent -> loops.repeat(40_000, agent::restart));
+        agents.forEach(agent -> loops.repeat(40_000, agent::disturb));
     }
 
     /** Mostly one of the newest. */
@@ -97,7 +103,9 @@ final class AgentRecorder implements Recorder {
                 ? Duration.ofMillis(context.random().nextInt(500))
                 : null;
         List<Agent> asked = context.random().nextInt(10) == 0 ? agents : List.of(context.anyOf(agents));
-        asked.forEach(agent -> agent.adapter.admit(client, login, stay));
+        // Half of the users store no sessions, so that their admissions wait for no disk.
+        var wish = new SessionStore.Wish(context.random().nextInt(5) == 0, user % 2 == 0 && context.random().nextInt(5) > 0);
+        asked.forEach(agent -> agent.adapter.admit(client, login, wish, stay));
     }
 
     /** A user's passwords are consecutive numbers. */
@@ -139,7 +147,7 @@ final class AgentRecorder implements Recorder {
     private static Columns row(Login login, boolean enabled) {
         return Columns.with("name", login.user())
                 .and("keyHash", sha256(login.password()))
-                .and("enabled", enabled)
+                .and("enabled", enabled).and("tenant", TENANT)
                 .and("clientIds", login.user() + "-*");
     }
 
@@ -195,6 +203,11 @@ final class AgentRecorder implements Recorder {
     public Judgement judge() {
         settle();
         agents.forEach(Agent::expectAlive);
+        if (!Waiting.until(() -> surplusCount() == 0, Loops.PATIENCE)) {
+            problems.add("the tenant's count of connections is off by " + surplusCount());
+        }
+        List<Visit> visits = agents.stream().flatMap(agent -> agent.adapter.visits().stream()).toList();
+        problems.addAll(SessionChecker.check(visits));
         List<Connection> all = connections();
         problems.addAll(new ConnectionChecker(all, kicks, logins).check());
         Map<Boolean, Map<String, Long>> ends = all.stream()
@@ -211,8 +224,12 @@ final class AgentRecorder implements Recorder {
             problems.add("an agent admitted nobody");
         }
         return new Judgement(
-                "admitted %s, refused %s, %d restarts".formatted(ends.get(true), ends.get(false), restarts.get()),
+                "admitted %s, refused %s, %,d stored sessions met, %d restarts".formatted(ends.get(true), ends.get(false), visits.stream().filter(visit -> visit.session() != null).count(), restarts.get()),
                 List.copyOf(problems));
+    }
+
+    private long surplusCount() {
+        return devices.countedFor(Subject.tenant(TENANT)) - connections().stream().filter(any -> any.why().isEmpty()).count();
     }
 
     private final class Agent {
@@ -239,15 +256,20 @@ final class AgentRecorder implements Recorder {
             }
         }
 
-        void restart() {
+        void disturb() {
             calm.readLock().lock();
             try {
                 expectAlive();
-                context.stage().chronicle().say("restart the agent " + name);
-                context.end(process);
-                context.loops().pause(5_000);
-                process = start();
-                restarts.incrementAndGet();
+                if (context.random().nextInt(3) == 0) {
+                    context.stage().chronicle().say("freeze the agent " + name);
+                    context.freeze(process, 8_000);
+                } else {
+                    context.stage().chronicle().say("restart the agent " + name);
+                    context.end(process);
+                    context.loops().pause(5_000);
+                    process = start();
+                    restarts.incrementAndGet();
+                }
             } finally {
                 calm.readLock().unlock();
             }
