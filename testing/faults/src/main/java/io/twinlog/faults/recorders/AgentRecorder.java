@@ -42,7 +42,7 @@ import java.util.stream.Collectors;
 final class AgentRecorder implements Recorder {
     private static final String USERS = BrokerTables.DEFAULT + "_users";
     private static final String TENANT = "acme";
-    private static final int IDS_OF_A_USER = 4;
+    private static final int IDS_OF_A_USER = 16;
 
     private final Context context;
     private final Twinlog db;
@@ -72,7 +72,7 @@ final class AgentRecorder implements Recorder {
         addUser();
         Loops loops = context.loops();
         loops.repeat(20, this::connectDevice);
-        loops.repeat(600, this::kick);
+        loops.repeat(100, this::kick);
         loops.repeat(1_000, this::addUser);
         loops.repeat(1_500, this::changeUser);
         agents.forEach(agent -> loops.repeat(40_000, agent::disturb));
@@ -85,8 +85,9 @@ final class AgentRecorder implements Recorder {
         return count - 1 - (int) (context.random().nextExponential() * meanAge) % count;
     }
 
+    /** Some are fought over, and others are used only a few times. */
     private String anyIdOf(int user) {
-        return users.get(user).user() + "-" + context.random().nextInt(IDS_OF_A_USER);
+        return users.get(user).user() + "-" + (int) (Math.pow(context.random().nextDouble(), 3) * IDS_OF_A_USER);
     }
 
     private void connectDevice() {
