@@ -131,7 +131,7 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
         if (device == null) {
             answer(id, json -> json.writeBooleanField("released", false));
         } else {
-            device.release(true, () -> answer(id, json -> json.writeBooleanField("released", true)));
+            device.release(() -> answer(id, json -> json.writeBooleanField("released", true)));
         }
     }
 
@@ -208,7 +208,7 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
     public void channelInactive(ChannelHandlerContext context) {
         sessions.close();
         for (Device device : List.copyOf(devices)) {
-            device.release(false, () -> {});
+            device.release(() -> {});
         }
     }
 
@@ -284,7 +284,7 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
             answer(id, Messages.admitted(broker.name(), connectionId, accepted, tickets.issue(resumption)));
             onAnswered();
             if (!channel.isActive()) {
-                release(false, () -> {});
+                release(() -> {});
             }
         }
 
@@ -297,11 +297,8 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
             return connection != null && AdapterSession.this.equals(session);
         }
 
-        /**
-         * @param isCutOff whether the adapter has said so. Otherwise the device may still be connected, and a kick must outlast this
-         * @param onGone runs once Twinlog has forgotten the connection
-         */
-        void release(boolean isCutOff, Runnable onGone) {
+        /** @param onGone runs once Twinlog has forgotten the connection */
+        void release(Runnable onGone) {
             Connection held = connection;
             if (held != null) {
                 connection = null;
@@ -309,9 +306,6 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
                 if (indexInDevices < devices.size()) {
                     last.indexInDevices = indexInDevices;
                     devices.set(indexInDevices, last);
-                }
-                if (isCutOff) {
-                    held.confirmClosed();
                 }
                 gone = everyones.release(held);
             }
@@ -324,7 +318,7 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
         @Override
         public CompletableFuture<?> giveUp() {
             CompletableFuture<Boolean> givenUp = new CompletableFuture<>();
-            var _ = answered.thenRun(() -> release(false, () -> givenUp.complete(true)));
+            var _ = answered.thenRun(() -> release(() -> givenUp.complete(true)));
             return givenUp;
         }
 

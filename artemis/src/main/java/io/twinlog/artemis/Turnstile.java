@@ -186,10 +186,7 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
     private void checkUser() {
         Connection own = store.broker.connect(
                 Connects.request(connect(), artemis.connection.getRemoteAddress(), artemis.allowsTakeovers()), this);
-        released = ended.thenCompose(over -> {
-            own.confirmClosed();
-            return own.release();
-        });
+        released = ended.thenCompose(over -> own.release());
         store.connectionLogins.note(context().channel(), own.login());
         then(own.checked(), accepted -> then(ticket.await(Intake.Step.VETTING), unused -> askArtemis(own)));
     }

@@ -348,16 +348,6 @@ public final class Connection {
         return gone;
     }
 
-    /** Removes the record of its kick, if there is one. Call it only once the client is surely cut off, and will not be resumed. */
-    public void confirmClosed() {
-        synchronized (this) {
-            if (registration == null) {
-                return;
-            }
-        }
-        attachment.join().kicks().confirm(this);
-    }
-
     private final class Events implements Login.Listener, Listener {
         @Override
         public void onRevoked() {

@@ -89,12 +89,10 @@ public record Devices(Twinlog db, String tables) {
         Steps look = new Steps();
         RowStep owner = look.get(clients(), with("id", clientId));
         Result found = db.run(look);
-        Optional<Device> device = found.row(owner).map(Device::of);
         var unused = db.run(Kicks.recording(
                 tables,
                 clientId,
-                found.version(),
-                device.map(Device::connection).orElse(null)));
-        return device;
+                found.version()));
+        return found.row(owner).map(Device::of);
     }
 }

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * stays true for ever, so it does not matter how often or in what order a broker hears of it.
  */
 final class Kicks {
-    /** For a kick that no broker confirms. */
+    /** No broker may remove one sooner: another that is away may still have an older connection with the ID. */
     private static final Duration KEPT = Duration.ofDays(30);
 
     private final Twinlog db;
@@ -62,12 +62,10 @@ final class Kicks {
         return diskTable(tables + "_kicks")
                 .key("client", STRING)
                 .column("admittedBy", BYTES)
-                .column("connection", STRING)
                 .build();
     }
 
-    /** @param connection the one whose end removes the record, or null if none is known */
-    static Steps recording(String tables, String clientId, Version admittedBy, @Nullable String connection) {
+    static Steps recording(String tables, String clientId, Version admittedBy) {
         String table = definition(tables).name();
         Value version = Value.of(admittedBy.toBytes());
         Steps steps = new Steps();
@@ -77,8 +75,7 @@ final class Kicks {
                 () -> steps.put(
                                 table,
                                 with("client", clientId)
-                                        .and("admittedBy", version)
-                                        .and("connection", Rows.valueOf(connection)))
+                                        .and("admittedBy", version))
                         .ttl(KEPT)
                         .quiet());
         return steps;
@@ -147,17 +144,5 @@ final class Kicks {
 
     void forget(Connection released) {
         connections.remove(released.slotAmongKickable);
-    }
-
-    /** If this fails, the record stays until its time is up. */
-    void confirm(Connection closed) {
-        if (ends(closed)) {
-            Steps steps = new Steps();
-            Columns key = with("client", closed.clientId());
-            steps.when(
-                    equal(steps.get(table, key).quiet().column("connection"), value(closed.id())),
-                    () -> steps.delete(table, key).quiet());
-            var unused = db.runAsync(steps);
-        }
     }
 }

@@ -231,7 +231,7 @@ class BrokerTest {
     }
 
     @Test
-    void aKickEndsOneConnectionAndIsKeptUntilThatIsConfirmed() {
+    void aKickEndsOneConnectionAndNoLaterOne() {
         Broker broker = broker("b1");
         Client kicked = admit(broker, "pump", "ada").join();
 
@@ -240,9 +240,23 @@ class BrokerTest {
         assertThat(kicked.closed.join()).isEqualTo(Why.KICKED);
         assertThat(denial(resume(broker("b1"), kicked))).contains(Reason.KICKED);
         Client next = admit(broker, "pump", "ada").join();
-        kicked.connection.confirmClosed();
-        await(() -> db.get(tables + "_kicks", with("client", "pump")).isEmpty());
+        kicked.connection.release().join();
+        assertThat(db.get(tables + "_kicks", with("client", "pump"))).isPresent();
         assertThat(next.closed).isNotDone();
+    }
+
+    @Test
+    void aKickAlsoEndsADisplacedConnectionWhoseBrokerIsAway() {
+        Broker away = broker("b1");
+        Client displaced = admit(away, "pump", "ada").join();
+        away.abandon();
+        Client listed = admit(broker("b2"), "pump", "ada").join();
+
+        assertThat(devices.kick("pump")).map(Device::broker).contains("b2");
+        assertThat(listed.closed.join()).isEqualTo(Why.KICKED);
+        listed.connection.release().join();
+
+        assertThat(denial(resume(broker("b1"), displaced))).contains(Reason.KICKED);
     }
 
     @Test
