@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 final class BackupRecorder implements Recorder {
     private static final int RANDOM_POINTS = 3;
     private static final int POINTS_AT_RESETS = 4;
-    private static final int NO_CLUSTER_AT_THE_START = 4;
     /** In commits of the counters, of which there are about a hundred a second. */
     private static final int NEAR_AN_ERA = 6_000;
 
@@ -49,7 +48,7 @@ final class BackupRecorder implements Recorder {
     }
 
     private void restart() {
-        if (!follower.isAlive() && follower.exitValue() != NO_CLUSTER_AT_THE_START) {
+        if (!follower.isAlive()) {
             problems.add("the backup exited by itself with " + follower.exitValue());
         }
         context.end(follower);
