@@ -89,10 +89,7 @@ public record Devices(Twinlog db, String tables) {
         Steps look = new Steps();
         RowStep owner = look.get(clients(), with("id", clientId));
         Result found = db.run(look);
-        var unused = db.run(Kicks.recording(
-                tables,
-                clientId,
-                found.version()));
+        var unused = db.run(Kicks.recording(tables, clientId, found.version()));
         return found.row(owner).map(Device::of);
     }
 }

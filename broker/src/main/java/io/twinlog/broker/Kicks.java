@@ -3,13 +3,11 @@ package io.twinlog.broker;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.Terms.compare;
-import static io.twinlog.client.Terms.equal;
 import static io.twinlog.client.Terms.value;
 import static io.twinlog.protocol.ColumnType.BYTES;
 import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.protocol.program.Condition.Relation.LE;
 
-import io.twinlog.client.Columns;
 import io.twinlog.client.Row;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
@@ -31,7 +29,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Closes a broker's connections that were kicked. Safe on any thread.
@@ -72,10 +69,7 @@ final class Kicks {
         RowStep earlier = steps.get(table, with("client", clientId)).quiet();
         steps.when(
                 compare(earlier.column("admittedBy"), LE, value(version)),
-                () -> steps.put(
-                                table,
-                                with("client", clientId)
-                                        .and("admittedBy", version))
+                () -> steps.put(table, with("client", clientId).and("admittedBy", version))
                         .ttl(KEPT)
                         .quiet());
         return steps;

@@ -255,7 +255,9 @@ public final class CredentialReader {
             LOG.error("Some tokens are refused: {}", rows.whySomeAreLeftOut());
         }
         if (rows.awaitConfirmation()) {
-            LOG.warn("This node takes only the root token, because {}", CredentialRows.AWAITING_CONFIRMATION);
+            if (!awaitConfirmation()) {
+                LOG.warn("This node takes only the root token, because {}", CredentialRows.AWAITING_CONFIRMATION);
+            }
             credentials.bar(CredentialRows.AWAITING_CONFIRMATION);
         } else if (takesEffect) {
             replaceUnlessOvertaken(rows);

@@ -16,12 +16,19 @@ public final class SessionChecker {
      * @param session the attempt that began the session which its broker had stored, if any
      * @param stale whether the broker was told to discard that
      */
-    public record Visit(String client, boolean cleanStart, Span span, boolean accepted, @Nullable Span session, boolean stale) {}
+    public record Visit(
+            String client,
+            boolean cleanStart,
+            Span span,
+            boolean accepted,
+            @Nullable Span session,
+            boolean stale) {}
 
     private SessionChecker() {}
 
     public static List<String> check(List<Visit> visits) {
-        Map<String, List<Visit>> cleanStarts = visits.stream().filter(Visit::cleanStart).collect(Collectors.groupingBy(Visit::client));
+        Map<String, List<Visit>> cleanStarts =
+                visits.stream().filter(Visit::cleanStart).collect(Collectors.groupingBy(Visit::client));
         List<String> problems = new ArrayList<>();
         for (Visit visit : visits) {
             Span session = visit.session();
@@ -30,13 +37,17 @@ public final class SessionChecker {
                 continue;
             }
             if (visit.stale()) {
-                if (starts.allMatch(start -> start.span().precedes(session) || visit.span().precedes(start.span()))) {
+                if (starts.allMatch(
+                        start -> start.span().precedes(session) || visit.span().precedes(start.span()))) {
                     problems.add("a session was discarded without cause: " + visit);
                 }
             } else if (visit.accepted()) {
-                starts.filter(start -> start.accepted() && session.precedes(start.span()) && start.span().precedes(visit.span()))
+                starts.filter(start -> start.accepted()
+                                && session.precedes(start.span())
+                                && start.span().precedes(visit.span()))
                         .findFirst()
-                        .ifPresent(start -> problems.add("a session outlived a clean start: " + visit + " after " + start));
+                        .ifPresent(start ->
+                                problems.add("a session outlived a clean start: " + visit + " after " + start));
             }
         }
         return problems;

@@ -6,8 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.twinlog.checker.features.Connection.Login;
 import io.twinlog.checker.features.Connection;
+import io.twinlog.checker.features.Connection.Login;
 import io.twinlog.checker.features.SessionChecker.Visit;
 import io.twinlog.checker.features.Span;
 import java.io.IOException;
@@ -91,7 +91,8 @@ final class Adapter {
         ask(request, answer -> {
             boolean stale = answer.path("staleSession").asBoolean();
             BiConsumer<Boolean, Span> visit = sessions.visit(client, wish, stale);
-            Consumer<Boolean> letIn = accepted -> visit.accept(accepted, new Span(asked.admission().start(), clock.getAsLong()));
+            Consumer<Boolean> letIn = accepted ->
+                    visit.accept(accepted, new Span(asked.admission().start(), clock.getAsLong()));
             if (answer.has("error")) {
                 connections.set(number, asked.ended(refusal(answer), clock.getAsLong()));
                 letIn.accept(false);

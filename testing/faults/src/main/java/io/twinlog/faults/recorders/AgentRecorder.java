@@ -5,12 +5,12 @@ import static io.twinlog.faults.stage.BrokenExpectation.expect;
 import io.twinlog.broker.BrokerTables;
 import io.twinlog.broker.Devices;
 import io.twinlog.broker.policy.Subject;
-import io.twinlog.checker.features.Connection.Login;
 import io.twinlog.checker.features.Connection;
-import io.twinlog.checker.features.ConnectionChecker.Kick;
+import io.twinlog.checker.features.Connection.Login;
 import io.twinlog.checker.features.ConnectionChecker;
-import io.twinlog.checker.features.SessionChecker.Visit;
+import io.twinlog.checker.features.ConnectionChecker.Kick;
 import io.twinlog.checker.features.SessionChecker;
+import io.twinlog.checker.features.SessionChecker.Visit;
 import io.twinlog.checker.features.Span;
 import io.twinlog.checker.features.Validity;
 import io.twinlog.client.Columns;
@@ -105,7 +105,9 @@ final class AgentRecorder implements Recorder {
                 : null;
         List<Agent> asked = context.random().nextInt(10) == 0 ? agents : List.of(context.anyOf(agents));
         // Half of the users store no sessions, so that their admissions wait for no disk.
-        var wish = new SessionStore.Wish(context.random().nextInt(5) == 0, user % 2 == 0 && context.random().nextInt(5) > 0);
+        var wish = new SessionStore.Wish(
+                context.random().nextInt(5) == 0,
+                user % 2 == 0 && context.random().nextInt(5) > 0);
         asked.forEach(agent -> agent.adapter.admit(client, login, wish, stay));
     }
 
@@ -148,7 +150,8 @@ final class AgentRecorder implements Recorder {
     private static Columns row(Login login, boolean enabled) {
         return Columns.with("name", login.user())
                 .and("keyHash", sha256(login.password()))
-                .and("enabled", enabled).and("tenant", TENANT)
+                .and("enabled", enabled)
+                .and("tenant", TENANT)
                 .and("clientIds", login.user() + "-*");
     }
 
@@ -207,7 +210,9 @@ final class AgentRecorder implements Recorder {
         if (!Waiting.until(() -> surplusCount() == 0, Loops.PATIENCE)) {
             problems.add("the tenant's count of connections is off by " + surplusCount());
         }
-        List<Visit> visits = agents.stream().flatMap(agent -> agent.adapter.visits().stream()).toList();
+        List<Visit> visits = agents.stream()
+                .flatMap(agent -> agent.adapter.visits().stream())
+                .toList();
         problems.addAll(SessionChecker.check(visits));
         List<Connection> all = connections();
         problems.addAll(new ConnectionChecker(all, kicks, logins).check());
@@ -225,12 +230,20 @@ final class AgentRecorder implements Recorder {
             problems.add("an agent admitted nobody");
         }
         return new Judgement(
-                "admitted %s, refused %s, %,d stored sessions met, %d restarts".formatted(ends.get(true), ends.get(false), visits.stream().filter(visit -> visit.session() != null).count(), restarts.get()),
+                "admitted %s, refused %s, %,d stored sessions met, %d restarts"
+                        .formatted(
+                                ends.get(true),
+                                ends.get(false),
+                                visits.stream()
+                                        .filter(visit -> visit.session() != null)
+                                        .count(),
+                                restarts.get()),
                 List.copyOf(problems));
     }
 
     private long surplusCount() {
-        return devices.countedFor(Subject.tenant(TENANT)) - connections().stream().filter(any -> any.why().isEmpty()).count();
+        return devices.countedFor(Subject.tenant(TENANT))
+                - connections().stream().filter(any -> any.why().isEmpty()).count();
     }
 
     private final class Agent {

@@ -24,7 +24,10 @@ record Context(Stage stage, Operator operator, Loops loops, Random random) {
 
     private static void signal(Process process, String name) {
         try {
-            new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start().onExit().join();
+            new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid())
+                    .start()
+                    .onExit()
+                    .join();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
