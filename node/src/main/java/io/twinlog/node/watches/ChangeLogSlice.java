@@ -155,7 +155,7 @@ final class ChangeLogSlice {
             Table latest = Objects.requireNonNull(schema.withId(writes.get(i).tableId));
             Table then = disk.tableOfCommit(commit.version(), latest.id());
             if (then == null || rows.get(i).isEmpty()) {
-                return ChangePage.gapThrough(until, epochs.seenOf(until.epoch(), published));
+                return ChangePage.gapThrough(until, seenOf(until, disk, published));
             }
             List<Reply.Change> changes = changesIn(rows.get(i).orElseThrow(), commit, prefix, latest, schema);
             if (!changes.isEmpty()) {
@@ -165,7 +165,15 @@ final class ChangeLogSlice {
         Version end = earlier(epochs.pastEnd(through), until);
         long epoch = commits.stream().anyMatch(isWanted) ? epoch() : 0;
         return new ChangePage(
-                false, end, epoch, epochs.sureThrough(epoch), epochs.seenOf(end.epoch(), published), runs);
+                false, end, epoch, epochs.sureThrough(epoch), seenOf(end, disk, published), runs);
+    }
+
+    /** What a watcher that has got so far may know of that epoch. This node's disk may not yet have heard of its end. */
+    static HistoryPosition seenOf(Version through, DiskState disk, HistoryPosition published) {
+        HistoryPosition end = disk.changeLog().epochs().endOf(through.epoch());
+        return published.history().epoch() == through.epoch()
+                ? published
+                : new HistoryPosition(end.history(), Math.min(end.diskIndex(), disk.settledThrough()));
     }
 
     private static List<Reply.Change> changesIn(

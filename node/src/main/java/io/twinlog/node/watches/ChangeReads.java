@@ -246,8 +246,7 @@ public final class ChangeReads {
                         ? new RedoPage(true, command.until(), log.head(), List.of()).encode()
                         : ChangePageCodec.encode(ChangePage.gapThrough(
                                 call.until,
-                                log.epochs()
-                                        .seenOf(call.until.epoch(), memory.get().published()))));
+                                ChangeLogSlice.seenOf(call.until, disk, memory.get().published()))));
         return true;
     }
 

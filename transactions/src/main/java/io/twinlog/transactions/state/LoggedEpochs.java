@@ -43,11 +43,6 @@ public final class LoggedEpochs {
         return of(epoch).end;
     }
 
-    /** What a watcher may know of an epoch, once so much has been published. */
-    public HistoryPosition seenOf(long epoch, HistoryPosition published) {
-        return published.history().epoch() == epoch ? published : endOf(epoch);
-    }
-
     /** No commit that the epoch's reset has moved to its end had been published by this position. */
     public long sureThrough(long epoch) {
         return of(epoch).sureThrough;

@@ -122,6 +122,16 @@ class ChangeLogTest extends EngineScenario {
     }
 
     @Test
+    void epochsWithNoDiskCommitGiveNoGap() {
+        create(counters(diskTable(OTHER)));
+        reset();
+        for (Heard heard : List.of(watch(db, null, DISK), watch(db, null, DISK, OTHER))) {
+            reset();
+            assertThat(heard.words()).containsOnly("Reset");
+        }
+    }
+
+    @Test
     void aWatchOnAReplicaResumesToo() {
         Version start = write("before", DISK);
         write("a", DISK);
