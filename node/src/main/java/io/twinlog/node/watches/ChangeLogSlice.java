@@ -164,8 +164,7 @@ final class ChangeLogSlice {
         }
         Version end = earlier(epochs.pastEnd(through), until);
         long epoch = commits.stream().anyMatch(isWanted) ? epoch() : 0;
-        return new ChangePage(
-                false, end, epoch, epochs.sureThrough(epoch), seenOf(end, disk, published), runs);
+        return new ChangePage(false, end, epoch, epochs.sureThrough(epoch), seenOf(end, disk, published), runs);
     }
 
     /** What a watcher that has got so far may know of that epoch. This node's disk may not yet have heard of its end. */

@@ -246,7 +246,8 @@ public final class ChangeReads {
                         ? new RedoPage(true, command.until(), log.head(), List.of()).encode()
                         : ChangePageCodec.encode(ChangePage.gapThrough(
                                 call.until,
-                                ChangeLogSlice.seenOf(call.until, disk, memory.get().published()))));
+                                ChangeLogSlice.seenOf(
+                                        call.until, disk, memory.get().published()))));
         return true;
     }
 

@@ -269,7 +269,6 @@ final class Prefetcher {
     /** From an inner node, leaves the children that may have the key in {@link #lows} and {@link #highs}. */
     private void leave(int search, long cell, long probe) {
         long node = places[search];
-        RowKey key = keys[search];
         int lower = TreeNode.indexOfCell(node, cell);
         if (TreeNode.isInner(node)) {
             lows[search] = Math.min(lower, TreeNode.count(node));
