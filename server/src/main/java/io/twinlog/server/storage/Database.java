@@ -67,7 +67,7 @@ final class Database implements AutoCloseable {
         rocks = writable
                 ? RocksDB.open(options.options(), home.toString())
                 : RocksDB.openReadOnly(options.readOnly(), home.toString());
-        reclaimer = writable && kind == StoreKind.TABLES ? new Reclaimer(rocks) : null;
+        reclaimer = writable && kind == StoreKind.TABLES ? new Reclaimer(rocks, options.options().writeBufferSize()) : null;
         keptBatch = new org.rocksdb.WriteBatch(writable ? KEPT_BATCH_BYTES : 0);
     }
 
@@ -170,6 +170,9 @@ final class Database implements AutoCloseable {
 
     void write(List<WriteBatch> batches, boolean sync) throws IOException {
         int bytes = encodedBytes(batches);
+        if (reclaimer != null) {
+            reclaimer.trigger.noteWritten(bytes);
+        }
         try (org.rocksdb.WriteBatch large = bytes > KEPT_BATCH_BYTES ? new org.rocksdb.WriteBatch(bytes) : null;
                 WriteOptions how = new WriteOptions()) {
             org.rocksdb.WriteBatch joined = large == null ? keptBatch : large;

@@ -39,6 +39,8 @@ final class Reclaimer implements AutoCloseable {
 
     private static final int MOST_GAPS = 64;
 
+    final MergeTrigger trigger;
+
     private final RocksDB rocks;
     private final BlockingQueue<RangeScan.Gap> gaps = new ArrayBlockingQueue<>(MOST_GAPS);
     private final ScheduledExecutorService thread =
@@ -46,8 +48,9 @@ final class Reclaimer implements AutoCloseable {
 
     private int periodsWaited;
 
-    Reclaimer(RocksDB rocks) {
+    Reclaimer(RocksDB rocks, long memtableBytes) {
         this.rocks = rocks;
+        this.trigger = new MergeTrigger(rocks, memtableBytes);
         var _ = thread.scheduleWithFixedDelay(this::tryToReclaim, PERIOD_SECONDS, PERIOD_SECONDS, TimeUnit.SECONDS);
     }
 
@@ -66,6 +69,7 @@ final class Reclaimer implements AutoCloseable {
     /** A merge that fails also fails the store's next write, and is reported then. */
     private void tryToReclaim() {
         try {
+            trigger.review();
             if (++periodsWaited >= PERIODS_FOR_CHANGE_LOG
                     || !notes(rocks).stream().allMatch(Reclaimer::isOfChangeLog)) {
                 periodsWaited = 0;

@@ -1,6 +1,5 @@
 package io.twinlog.server.storage;
 
-import org.rocksdb.CompressionOptions;
 import io.twinlog.protocol.Limits;
 import io.twinlog.server.OpenFileBudget;
 import java.lang.reflect.Constructor;
@@ -40,12 +39,6 @@ final class RocksOptions implements AutoCloseable {
     /** Under the size from which the allocator maps fresh pages for a block, and unmaps them after each flush. */
     private static final long MEMTABLE_BLOCK_BYTES = 128 << 10;
 
-    private static final int FLUSHES_PER_MERGE = 16;
-    /** LZ4 then skips faster over what does not compress. The last level holds most of the data, and does without it. */
-    private static final int LZ4_ACCELERATION = 16;
-
-    private final CompressionOptions quickly = new CompressionOptions().setLevel(-LZ4_ACCELERATION);
-    private final CompressionOptions thoroughly = new CompressionOptions().setEnabled(true);
     private final Cache cache;
     private final Filter filter = new BloomFilter(FILTER_BITS_PER_KEY);
     private final SstPartitionerFactory byFirstByte = new SstPartitionerFixedPrefixFactory(1);
@@ -73,12 +66,11 @@ final class RocksOptions implements AutoCloseable {
             // Nearly every read passes the memtables by, and a filter is much cheaper than searching them.
             options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02);
             // Every flush spans all keys, the state's and the rows', so each merge of level 0 rewrites the whole
-            // level below. That level therefore takes many flushes at a time. Its size also limits level 0's.
-            options.setLevel0FileNumCompactionTrigger(FLUSHES_PER_MERGE)
-                    .setLevel0SlowdownWritesTrigger(2 * FLUSHES_PER_MERGE + FLUSHES_PER_MERGE / 2)
-                    .setLevel0StopWritesTrigger(4 * FLUSHES_PER_MERGE)
-                    .setMaxBytesForLevelBase(FLUSHES_PER_MERGE * memtableBytes);
-            options.setCompressionOptions(quickly).setBottommostCompressionOptions(thoroughly);
+            // level below. That level is therefore small, and takes many flushes at a time.
+            options.setLevel0FileNumCompactionTrigger(MergeTrigger.USUAL.flushes())
+                    .setMaxBytesForLevelBase(MergeTrigger.USUAL.memtables() * memtableBytes)
+                    .setLevel0SlowdownWritesTrigger(2 * MergeTrigger.IN_A_LOAD.flushes())
+                    .setLevel0StopWritesTrigger(3 * MergeTrigger.IN_A_LOAD.flushes());
             options.setTargetFileSizeBase(TABLE_FILE_BYTES);
             // A file with the last rows and the newest changes would span all older changes, and its merge rewrite
             // them.
@@ -164,7 +156,5 @@ final class RocksOptions implements AutoCloseable {
         filter.close();
         byFirstByte.close();
         cache.close();
-        quickly.close();
-        thoroughly.close();
     }
 }
