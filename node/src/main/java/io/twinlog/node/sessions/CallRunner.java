@@ -262,7 +262,7 @@ final class CallRunner {
         Failure failure = run(call, frame, workspace);
         if (workspace.obstacle() != Workspace.Obstacle.LATCH) {
             long work = WORK_PER_RUN + workspace.work();
-            intake.charge(work);
+            intake.charge(call, work, !workspace.missed().isEmpty());
             intake.noteSize(call, workspace.hasOutgrownAllowance());
             groupWork += work;
             batchWork += work;

@@ -509,9 +509,9 @@ final class Intake {
         return isAwaited(call) ? awaited : call.wasLookedUp ? resent : returned;
     }
 
-    /** The store's own calls all run in the order in which they were woken. */
+    /** The store's own calls all run in the order in which they were woken. Fetched rows are not held through a later call's rest. */
     private boolean isAwaited(Call call) {
-        return call.holdsAPlace() || (call.operation != null && session.isOwn());
+        return call.holdsAPlace() || (call.operation != null && session.isOwn()) || (call.fetched != null && bulk.rests(place.clock.nowNanos()));
     }
 
     /** Takes back a call that has waited for something, and may now run. */
@@ -530,8 +530,13 @@ final class Intake {
         }
     }
 
-    void charge(long work) {
-        bulk.onRun(work);
+    /** The store's own sweeps and builds read one page at a time, and do not pay for that. */
+    void charge(Call call, long work, boolean missed) {
+        if (missed && !session.isOwn()) {
+            bulk.onRunThatMissed(work);
+        } else {
+            bulk.onRun(work, call.fetched == null || session.isOwn() ? 0 : call.fetched.bytes());
+        }
         share.charge(work);
     }
 

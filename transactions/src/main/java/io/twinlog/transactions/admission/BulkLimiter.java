@@ -22,6 +22,9 @@ public final class BulkLimiter {
     /** A run that took longer than this met a pause of the process. */
     private static final long MOST_NANOS_PER_WORK = 5_000;
 
+    /** What the readers' threads and the collector spend on rows from the disk. */
+    private static final long NANOS_PER_FETCHED_BYTE = 4;
+
     private static final long SHARED_FOR_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final long NOT_BOOKED = Long.MIN_VALUE;
@@ -70,6 +73,7 @@ public final class BulkLimiter {
     public final class Caller {
         private final String credential;
         private long bulkWork;
+        private long bulkFetchedBytes;
         private boolean hasRun;
         private boolean lastWasBulk;
         private long notedUntilNanos;
@@ -82,10 +86,18 @@ public final class BulkLimiter {
             this.notedUntilNanos = credential.equals(FairQueue.OWN_WORK) ? Long.MAX_VALUE : Long.MIN_VALUE;
         }
 
-        public void onRun(long work) {
+        public void onRun(long work, long fetchedBytes) {
             hasRun = true;
             lastWasBulk = work >= BULK_WORK;
             bulkWork += lastWasBulk ? work : 0;
+            bulkFetchedBytes += lastWasBulk ? fetchedBytes : 0;
+        }
+
+        /** A run that only asks for disk rows is short, however large its call. */
+        public void onRunThatMissed(long work) {
+            if (work >= BULK_WORK) {
+                onRun(work, 0);
+            }
         }
 
         public boolean lastWasBulk() {
@@ -99,7 +111,7 @@ public final class BulkLimiter {
         /** @param nanosPerWork in the batch that held the turn */
         public void endTurn(long nanosPerWork, long nowNanos) {
             if (bulkWork > 0) {
-                lastNanos = bulkWork * Math.min(nanosPerWork, MOST_NANOS_PER_WORK);
+                lastNanos = bulkWork * Math.min(nanosPerWork, MOST_NANOS_PER_WORK) + bulkFetchedBytes * NANOS_PER_FETCHED_BYTE;
                 if (lastNanos > prepaidNanos) {
                     var _ = book(credential, lastNanos - prepaidNanos, nowNanos - lastNanos);
                 }
@@ -108,7 +120,7 @@ public final class BulkLimiter {
                 notedUntilNanos = nowNanos + SHARED_FOR_NANOS;
                 noteSmallCall(credential, nowNanos);
             }
-            bulkWork = 0;
+            bulkWork = bulkFetchedBytes = 0;
             hasRun = false;
         }
 

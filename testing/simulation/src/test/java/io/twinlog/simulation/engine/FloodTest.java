@@ -23,7 +23,8 @@ class FloodTest extends EngineScenario {
         SCANS,
         COUNTS,
         BULK_WRITES,
-        DISK_WRITES
+        DISK_WRITES,
+        DISK_COUNTS
     }
 
     private static Steps program(Kind kind, int connection) {
@@ -31,6 +32,7 @@ class FloodTest extends EngineScenario {
             var _ = switch (kind) {
                 case SCANS -> steps.scan(Scan.of(MEMORY).limit(2000)).quiet();
                 case COUNTS -> steps.count(Scan.of(MEMORY));
+                case DISK_COUNTS -> steps.count(Scan.of(DISK).from(id(numbered(connection))));
                 case BULK_WRITES ->
                     many(
                             1000,
@@ -55,11 +57,17 @@ class FloodTest extends EngineScenario {
     @EnumSource
     void smallCallsWaitForAboutOneOfTheLargeOnes(Kind kind) {
         load(20_000, (steps, number) -> steps.put(MEMORY, id(numbered(number))).quiet());
+        if (kind == Kind.DISK_COUNTS) {
+            load(3000, (steps, number) -> steps.put(DISK, id(numbered(number)).and("data", new byte[100])).quiet());
+            cluster.runFor(1000 * MILLISECOND);
+        }
         List<Flooder> flooders = many(CONNECTIONS, number -> new Flooder(kind, number));
         manager().setNanosPerRow(250);
         List<Long> waits = new ArrayList<>();
         for (int millis = 0; millis < MILLIS; millis++) {
-            flooders.forEach(Flooder::sendMore);
+            // Nothing shows how large a scan of the disk is until the first has ended.
+            boolean mayBeRefused = kind == Kind.DISK_COUNTS && millis < MILLIS / 3;
+            flooders.forEach(flooder -> flooder.sendMore(mayBeRefused));
             long start = cluster.world().now();
             var _ = increment(db, "modest", MEMORY)
                     .thenRun(() -> waits.add(cluster.world().now() - start));
@@ -70,6 +78,9 @@ class FloodTest extends EngineScenario {
         List<Long> sorted = waits.stream().skip(MILLIS / 3).sorted().toList();
 
         assertThat(sorted.get(sorted.size() * 99 / 100)).isLessThan(10 * MILLISECOND);
+        if (kind == Kind.DISK_COUNTS) {
+            assertThat(sorted.get(sorted.size() / 2)).as("the median").isLessThan(2 * MILLISECOND);
+        }
         assertThat(flooders).allMatch(flooder -> flooder.answered >= 3);
     }
 
@@ -78,6 +89,7 @@ class FloodTest extends EngineScenario {
         final Command.ProgramRef program;
         int sent;
         int answered;
+        int refused;
 
         Flooder(Kind kind, int number) {
             session = RawSession.onWorker(cluster, manager(), number, Access.unchecked("greedy"))
@@ -85,11 +97,12 @@ class FloodTest extends EngineScenario {
             program = new Command.ProgramRef(0, program(kind, number).toProgram());
         }
 
-        void sendMore() {
-            assertThat(session.all(Reply.Failed.class)).isEmpty();
+        void sendMore(boolean mayBeRefused) {
+            assertThat(session.all(Reply.Failed.class)).allMatch(_ -> mayBeRefused);
+            refused += session.all(Reply.Failed.class).size();
             answered += session.all(Reply.Done.class).size();
             session.replies.clear();
-            for (; sent < answered + OPEN_CALLS; sent++) {
+            for (; sent < answered + refused + OPEN_CALLS; sent++) {
                 session.send(session.call(60_000, program));
             }
         }
