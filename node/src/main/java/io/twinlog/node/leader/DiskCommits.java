@@ -48,6 +48,8 @@ final class DiskCommits implements DiskCommitQueue {
 
     /** Publishing stops the workers, so they get a turn after this much. */
     private static final int PUBLISHED_AT_ONCE_BYTES = 64 << 10;
+    /** A long turn earns more, or the workers could bring commits faster than these are published. */
+    private static final long TURN_NANOS_PER_BYTE = 16;
 
     /** A commit that is on its way. The writes and the result are left out, since the log has its own copy of them. */
     private static final class Pending {
@@ -98,6 +100,9 @@ final class DiskCommits implements DiskCommitQueue {
 
     private boolean urgent;
     private long publishedThrough;
+    /** When publishing last broke off, unless it has ended since. */
+    private long yieldedNanos = Long.MAX_VALUE;
+
     private boolean keepsFormerTables;
     private volatile String trouble = "";
 
@@ -284,8 +289,12 @@ final class DiskCommits implements DiskCommitQueue {
                     .forEach(Runnable::run);
         }
         long bytes = 0;
+        long earnedBytes =
+                yieldedNanos == Long.MAX_VALUE ? 0 : (context.clock().nowNanos() - yieldedNanos) / TURN_NANOS_PER_BYTE;
+        yieldedNanos = Long.MAX_VALUE;
         for (var next : context.disk().outbox().tailMap(publishedThrough, false).entrySet()) {
-            if (bytes >= PUBLISHED_AT_ONCE_BYTES) {
+            if (bytes >= Math.max(PUBLISHED_AT_ONCE_BYTES, earnedBytes)) {
+                yieldedNanos = context.clock().nowNanos();
                 return;
             }
             long index = next.getKey();

@@ -511,7 +511,9 @@ final class Intake {
 
     /** The store's own calls all run in the order in which they were woken. Fetched rows are not held through a later call's rest. */
     private boolean isAwaited(Call call) {
-        return call.holdsAPlace() || (call.operation != null && session.isOwn()) || (call.fetched != null && bulk.rests(place.clock.nowNanos()));
+        return call.holdsAPlace()
+                || (call.operation != null && session.isOwn())
+                || (call.fetched != null && bulk.rests(place.clock.nowNanos()));
     }
 
     /** Takes back a call that has waited for something, and may now run. */

@@ -67,7 +67,9 @@ final class Database implements AutoCloseable {
         rocks = writable
                 ? RocksDB.open(options.options(), home.toString())
                 : RocksDB.openReadOnly(options.readOnly(), home.toString());
-        reclaimer = writable && kind == StoreKind.TABLES ? new Reclaimer(rocks, options.options().writeBufferSize()) : null;
+        reclaimer = writable && kind == StoreKind.TABLES
+                ? new Reclaimer(rocks, options.options().writeBufferSize())
+                : null;
         keptBatch = new org.rocksdb.WriteBatch(writable ? KEPT_BATCH_BYTES : 0);
     }
 

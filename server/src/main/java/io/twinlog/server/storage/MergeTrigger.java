@@ -36,7 +36,10 @@ final class MergeTrigger {
     void review() throws RocksDBException {
         Limit wanted = writtenBytes.getAndSet(0) >= BYTES_OF_A_LOAD ? IN_A_LOAD : USUAL;
         if (!wanted.equals(limit)) {
-            rocks.setOptions(MutableColumnFamilyOptions.builder().setLevel0FileNumCompactionTrigger(wanted.flushes).setMaxBytesForLevelBase(wanted.memtables * memtableBytes).build());
+            rocks.setOptions(MutableColumnFamilyOptions.builder()
+                    .setLevel0FileNumCompactionTrigger(wanted.flushes)
+                    .setMaxBytesForLevelBase(wanted.memtables * memtableBytes)
+                    .build());
             limit = wanted;
         }
     }

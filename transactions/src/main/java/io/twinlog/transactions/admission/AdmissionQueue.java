@@ -94,6 +94,11 @@ public final class AdmissionQueue {
         return MARGIN * (double) (waitNanos + passageNanos) < (double) pass.deadlineNanos - (double) nowNanos;
     }
 
+    /** Whether its credential's calls inside the stage make even a pass that need not wait too late. */
+    private boolean isBloatedFor(Pass pass, long nowNanos) {
+        return pass.caller.use().admittedWeight > Math.max(1, capacity / 4) && !isInTime(pass, 0, nowNanos);
+    }
+
     private void advance(long nowNanos) {
         while (!waiting.isEmpty() && hasRoomFor(waiting.getFirst())) {
             Pass next = waiting.getFirst();
@@ -175,7 +180,9 @@ public final class AdmissionQueue {
             synchronized (AdmissionQueue.this) {
                 quota.onAsked(credential, now);
                 Pass pass = new Pass(this, weight, deadlineNanos, onTurn);
-                if (hasRoomFor(pass) && (waiting.isEmpty() || pass.place < waiting.getFirst().place)) {
+                if (isBloatedFor(pass, now)) {
+                    return pass;
+                } else if (hasRoomFor(pass) && (waiting.isEmpty() || pass.place < waiting.getFirst().place)) {
                     pass.admit(now);
                 } else if (waitingWeight == 0 || isInTime(pass, forecastNanos(), now)) {
                     pass.setWaiting(true);

@@ -111,7 +111,8 @@ public final class BulkLimiter {
         /** @param nanosPerWork in the batch that held the turn */
         public void endTurn(long nanosPerWork, long nowNanos) {
             if (bulkWork > 0) {
-                lastNanos = bulkWork * Math.min(nanosPerWork, MOST_NANOS_PER_WORK) + bulkFetchedBytes * NANOS_PER_FETCHED_BYTE;
+                lastNanos = bulkWork * Math.min(nanosPerWork, MOST_NANOS_PER_WORK)
+                        + bulkFetchedBytes * NANOS_PER_FETCHED_BYTE;
                 if (lastNanos > prepaidNanos) {
                     var _ = book(credential, lastNanos - prepaidNanos, nowNanos - lastNanos);
                 }

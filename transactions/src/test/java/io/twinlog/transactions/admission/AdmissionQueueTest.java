@@ -84,6 +84,19 @@ class AdmissionQueueTest implements Clock {
     }
 
     @Test
+    void aCallThatWouldBeLateBehindItsOwnCredentialsIsTurnedAwayThoughThereIsRoom() {
+        AdmissionQueue.Caller greedy = line.newCaller();
+        for (int i = 0; i < 50; i++) {
+            AdmissionQueue.Pass pass = join(greedy, 5, NEVER);
+            now += 100;
+            pass.leave();
+        }
+        assertThat(join(greedy, 5, now + 100).isAdmitted()).isTrue();
+        assertThat(join(greedy, 1, now + 100).isOut()).isTrue();
+        assertThat(join(greedy, 1, now + 200).isAdmitted()).isTrue();
+    }
+
+    @Test
     void aCallThatWouldBeLateIsTurnedAwayAtEitherEnd() {
         AdmissionQueue.Caller caller = line.newCaller();
         AdmissionQueue.Pass inside = join(caller, 10, NEVER);

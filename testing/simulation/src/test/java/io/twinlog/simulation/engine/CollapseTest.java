@@ -32,6 +32,8 @@ class CollapseTest extends EngineScenario {
         DISK_WRITES,
         MIXED_WRITES,
         BULK_DISK_WRITES,
+        /** Of one large row, to a slow disk. */
+        WIDE_DISK_WRITES,
         COLD_READS,
         SCANS,
         READS,
@@ -61,6 +63,10 @@ class CollapseTest extends EngineScenario {
                     50,
                     row -> steps.put(PAIRS, with("id", arg(0)).and("number", row))
                             .quiet()))
+            .prepare();
+    private final Prepared wideWrite = steps(steps -> steps.put(
+                            DISK, with("id", arg(0)).and("data", new byte[20_000]))
+                    .quiet())
             .prepare();
     private final Prepared coldRead = steps(steps -> steps.scan(Scan.of(PAIRS).prefix(with("id", arg(0)))))
             .prepare();
@@ -94,6 +100,7 @@ class CollapseTest extends EngineScenario {
         "MIXED_WRITES,4000",
         "BULK_DISK_WRITES,300",
         "BULK_DISK_WRITES,4000",
+        "WIDE_DISK_WRITES,4000",
         "COLD_READS,300",
         "COLD_READS,4000",
         "SCANS,300",
@@ -119,6 +126,9 @@ class CollapseTest extends EngineScenario {
         clients = many(6, number -> connect(number).withTimeout(Duration.ofMillis(timeoutMs)));
         long copies = cluster.world().trace().count(Coverage.MEMORY_COPY_BEGUN);
         cluster.nodes().forEach(node -> node.setNanosPerRow(kind.scansMemory() ? MICROSECOND / 2 : 4 * MICROSECOND));
+        if (kind == Kind.WIDE_DISK_WRITES) {
+            cluster.nodes().forEach(node -> node.logDisk().setSlowness(80 * MILLISECOND));
+        }
         double peak = peakPerSecond();
 
         offer(10 * peak, 1);
@@ -201,6 +211,7 @@ class CollapseTest extends EngineScenario {
             case DISK_WRITES -> client.runAsync(diskWrite, Arguments.of(key));
             case MIXED_WRITES -> client.runAsync(mixedWrite, Arguments.of(key));
             case BULK_DISK_WRITES -> client.runAsync(bulkWrite, Arguments.of(key));
+            case WIDE_DISK_WRITES -> client.runAsync(wideWrite, Arguments.of(key));
             case COLD_READS -> client.runAsync(coldRead, Arguments.of(key));
             case SCANS -> client.runAsync(scan, Arguments.none());
             case READS, SPREAD_READS -> client.reads().runAsync(scan, Arguments.none());

@@ -58,7 +58,10 @@ class FloodTest extends EngineScenario {
     void smallCallsWaitForAboutOneOfTheLargeOnes(Kind kind) {
         load(20_000, (steps, number) -> steps.put(MEMORY, id(numbered(number))).quiet());
         if (kind == Kind.DISK_COUNTS) {
-            load(3000, (steps, number) -> steps.put(DISK, id(numbered(number)).and("data", new byte[100])).quiet());
+            load(
+                    3000,
+                    (steps, number) -> steps.put(DISK, id(numbered(number)).and("data", new byte[100]))
+                            .quiet());
             cluster.runFor(1000 * MILLISECOND);
         }
         List<Flooder> flooders = many(CONNECTIONS, number -> new Flooder(kind, number));
