@@ -66,7 +66,9 @@ final class LockingRuns {
                 (!onDisk || hasRoomOnDisk(call, run, result.size())) && (!locks || hasLocks(call, run, nowNanos));
         if (!goesOn) {
             return true;
-        } else if (call.encoded.ending() instanceof Command.Ending ending && ending.continues()) {
+        }
+        Command.Ending ending = call.encoded.ending();
+        if (ending != null && ending.continues()) {
             LockingTransaction transaction = Objects.requireNonNull(call.transaction);
             // Its locks stay until its client has had the answer and come back. One beat is harmless if nobody wants
             // them.
