@@ -5,7 +5,7 @@
 - **Fix.** The change log records the position up to which no moved commit can have been published. That is the last one that was settled, or the one at which the first moved commit was submitted. A watch from there or before gets the moved changes.
   A later one gets a gap before its reset, if a moved commit changed its rows.
 - **Cost.** That gap. At first it also came for other tables' commits, and for a start long before the commit was submitted.
-- **Still open.** The gap that is left, which `ChangeLogTest.norDoesItGetAGap` shows. [Only other positions would end it](../change-log.md#why-a-commit-can-have-two-versions).
+- **Still open.** The gap that is left, which `ChangeLogTest.norDoesItGetAGap` shows. One of two recorded power cuts under load had one gap in a disk watch. [Only other positions would end it](../change-log.md#why-a-commit-can-have-two-versions).
 - **Test.** `ChangeLogTest.aNewWatchDoesNotRepeatACommitThatAResetMoved`
 
 **Resets with no gap.** A reset alone tells the watcher of a disk table that it missed nothing. That was false for a watch from version 0.0 after the first epoch, and for one whose client saw an epoch used again. Both now get a gap first.
