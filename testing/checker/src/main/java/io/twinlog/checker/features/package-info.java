@@ -1,4 +1,4 @@
-/** Records and checkers for what is built on transactions: brokers' connections, streams of changes, backups and credentials. */
+/** Records and checkers for what is built on transactions, such as brokers' connections, watches and backups. */
 @NullMarked
 package io.twinlog.checker.features;
 

@@ -3,7 +3,6 @@ package io.twinlog.faults.recorders;
 import io.twinlog.checker.features.CounterChecker;
 import io.twinlog.checker.features.Increment.Table;
 import io.twinlog.checker.history.Stamp;
-import io.twinlog.client.Scan;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.Version;
 import java.nio.file.Files;
@@ -13,7 +12,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Keeps a continuous backup, ends and restarts its process now and then, and at last restores tables from it. */
@@ -60,7 +58,7 @@ final class BackupRecorder implements Recorder {
     @Override
     public Judgement judge() {
         restart();
-        CounterChecker checker = counters.checker();
+        CounterChecker checker = new CounterChecker(counters.acknowledged());
         List<Version> commits = List.copyOf(counters.diskCommits().tailSet(covered));
         if (!Waiting.until(() -> restore(commits.getLast(), checker).code() == 0, Loops.PATIENCE)) {
             problems.add("the backup never reached " + commits.getLast());
@@ -114,11 +112,7 @@ final class BackupRecorder implements Recorder {
                         "--as=" + copy);
         if (exit.code() == 0) {
             restored++;
-            Map<Long, Long> counts = context.operator()
-                    .root()
-                    .reads()
-                    .list(Scan.of(copy))
-                    .collect(Collectors.toMap(Counters::writer, Counters::count));
+            Map<Long, Long> counts = Counters.read(context.operator().root(), copy);
             problems.addAll(checker.checkRestored(table, Counters.stamp(point), counts));
         }
         return exit;

@@ -1,8 +1,8 @@
 package io.twinlog.faults.recorders;
 
 import io.twinlog.checker.features.CounterChecker;
-import io.twinlog.checker.features.Increment;
 import io.twinlog.checker.features.Increment.Table;
+import io.twinlog.checker.features.Increment;
 import io.twinlog.checker.features.WatchRecord;
 import io.twinlog.checker.history.Stamp;
 import io.twinlog.client.Twinlog;
@@ -89,7 +89,7 @@ final class WatchRecorder implements Recorder {
         }
         readers.forEach(Reader::close);
         problems.addAll(endings);
-        CounterChecker checker = counters.checker();
+        CounterChecker checker = new CounterChecker(counters.acknowledged());
         Map<String, Integer> heard = new TreeMap<>();
         for (Reader reader : readers) {
             problems.addAll(checker.check(reader.record));

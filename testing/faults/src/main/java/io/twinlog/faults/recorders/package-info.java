@@ -1,4 +1,4 @@
-/** Users of the agent, watches, backups and credentials, which run beside any scenario and record what they are told. */
+/** Users of the agent, watches, backups and other features, which run beside any scenario and record what they are told. */
 @NullMarked
 package io.twinlog.faults.recorders;
 
