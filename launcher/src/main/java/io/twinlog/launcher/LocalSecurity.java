@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -19,16 +20,17 @@ public record LocalSecurity(Certificates files) {
 
     /** Comes before the cluster is made in that folder. Each node then needs the {@link #flags}. */
     public static LocalSecurity create(Path clusterFolder) {
-        return create(clusterFolder, List.of("127.0.0.1"));
+        return create(clusterFolder, List.of("127.0.0.1"), Duration.ZERO);
     }
 
-    /** The same, for nodes that are reached at these names or addresses. */
-    public static LocalSecurity create(Path clusterFolder, List<String> hosts) {
-        Certificates files = new Certificates(clusterFolder.resolve(FOLDER));
+    /** The same, for nodes that are reached at these names or addresses, and whose clocks may be wrong by this much. */
+    public static LocalSecurity create(Path clusterFolder, List<String> hosts, Duration clockError) {
+        Certificates files =
+                new Certificates(clusterFolder.resolve(FOLDER), Clock.offset(Clock.systemUTC(), clockError.negated()));
         try {
             files.createAuthority();
             files.createRootToken();
-            files.createNode(NODE, hosts, LIFE);
+            files.createNode(NODE, hosts, LIFE.plus(clockError.multipliedBy(2)));
         } catch (IOException | GeneralSecurityException e) {
             throw new LaunchException("cannot make certificates in " + files.folder(), e);
         }

@@ -14,6 +14,7 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
+import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -46,9 +47,13 @@ import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 
 /** A folder with a cluster's certificate authority, its nodes' certificates and its root token. */
-public record Certificates(Path folder) {
+public record Certificates(Path folder, Clock clock) {
     private static final Duration AUTHORITY_LIFE = Duration.ofDays(20 * 365);
     private static final Duration CLOCK_SKEW = Duration.ofDays(1);
+
+    public Certificates(Path folder) {
+        this(folder, Clock.systemUTC());
+    }
 
     public Path authority() {
         return folder.resolve("ca.pem");
@@ -210,10 +215,9 @@ public record Certificates(Path folder) {
         return generator.generateKeyPair();
     }
 
-    private static X509v3CertificateBuilder draft(
-            X500Name issuer, X500Name subject, SubjectPublicKeyInfo key, Duration life)
+    private X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, SubjectPublicKeyInfo key, Duration life)
             throws IOException, GeneralSecurityException {
-        Instant now = Instant.now();
+        Instant now = clock.instant();
         return new X509v3CertificateBuilder(
                         issuer,
                         new BigInteger(128, new SecureRandom()),

@@ -22,7 +22,10 @@ public final class KeyChecker {
         List<String> problems = new ArrayList<>();
         Map<Request, Answer> firsts = new HashMap<>();
         for (Answer answer : answers) {
-            Answer first = firsts.computeIfAbsent(new Request(answer.key(), answer.onDisk() ? 0 : answer.stamp().epoch()), _ -> answer);
+            Answer first = firsts.computeIfAbsent(
+                    new Request(
+                            answer.key(), answer.onDisk() ? 0 : answer.stamp().epoch()),
+                    _ -> answer);
             if (answer.earlierRuns() > 0) {
                 problems.add("a request ran again: " + answer);
             } else if (!first.equals(answer)) {

@@ -25,7 +25,8 @@ public final class MirrorChecker {
     /** The look-ups of each table are those of one mirror, in order. */
     public static List<String> check(Collection<Increment> acknowledged, List<LookUp> lookUps) {
         Map<Counter, TreeMap<Stamp, Increment>> increments = new HashMap<>();
-        acknowledged.forEach(any -> increments.computeIfAbsent(any.counter(), _ -> new TreeMap<>()).put(any.stamp(), any));
+        acknowledged.forEach(any ->
+                increments.computeIfAbsent(any.counter(), _ -> new TreeMap<>()).put(any.stamp(), any));
         List<String> problems = new ArrayList<>();
         Map<Counter, LookUp> latest = new HashMap<>();
         for (LookUp now : lookUps) {
@@ -33,7 +34,8 @@ public final class MirrorChecker {
             var due = increments.getOrDefault(now.counter(), new TreeMap<>()).floorEntry(now.due());
             if (before != null && isBehind(now, before.count(), before.epoch())) {
                 problems.add("a mirror went back: " + before + ", then " + now);
-            } else if (due != null && isBehind(now, due.getValue().count(), due.getKey().epoch())) {
+            } else if (due != null
+                    && isBehind(now, due.getValue().count(), due.getKey().epoch())) {
                 problems.add("a mirror is older than it says: " + now + " lacks " + due.getValue());
             }
         }
@@ -41,6 +43,8 @@ public final class MirrorChecker {
     }
 
     private static boolean isBehind(LookUp lookUp, long count, long epoch) {
-        return lookUp.counter().table().isOnDisk() || lookUp.epoch() == epoch ? lookUp.count() < count : lookUp.epoch() < epoch;
+        return lookUp.counter().table().isOnDisk() || lookUp.epoch() == epoch
+                ? lookUp.count() < count
+                : lookUp.epoch() < epoch;
     }
 }

@@ -13,7 +13,8 @@ class MirrorCheckerTest {
     private static final Counter DISK = new Counter(Table.DISK, 0);
     private static final Counter MEMORY = new Counter(Table.MEMORY, 0);
     private static final Stamp EARLY = new Stamp(1, 9);
-    private static final List<Increment> ACKNOWLEDGED = List.of(new Increment(DISK, 4, new Stamp(1, 10)), new Increment(MEMORY, 1, new Stamp(2, 3)));
+    private static final List<Increment> ACKNOWLEDGED =
+            List.of(new Increment(DISK, 4, new Stamp(1, 10)), new Increment(MEMORY, 1, new Stamp(2, 3)));
 
     private static String check(LookUp... lookUps) {
         return String.join("\n", MirrorChecker.check(ACKNOWLEDGED, List.of(lookUps)));
@@ -21,15 +22,20 @@ class MirrorCheckerTest {
 
     @Test
     void onlyAResetOfAMemoryTableLowersACount() {
-        assertThat(check(new LookUp(MEMORY, 3, 1, EARLY), new LookUp(MEMORY, 0, 2, EARLY))).isEmpty();
-        assertThat(check(new LookUp(MEMORY, 3, 1, EARLY), new LookUp(MEMORY, 2, 1, EARLY))).contains("went back");
-        assertThat(check(new LookUp(MEMORY, 0, 2, EARLY), new LookUp(MEMORY, 3, 1, EARLY))).contains("went back");
-        assertThat(check(new LookUp(DISK, 3, 1, EARLY), new LookUp(DISK, 0, 2, EARLY))).contains("went back");
+        assertThat(check(new LookUp(MEMORY, 3, 1, EARLY), new LookUp(MEMORY, 0, 2, EARLY)))
+                .isEmpty();
+        assertThat(check(new LookUp(MEMORY, 3, 1, EARLY), new LookUp(MEMORY, 2, 1, EARLY)))
+                .contains("went back");
+        assertThat(check(new LookUp(MEMORY, 0, 2, EARLY), new LookUp(MEMORY, 3, 1, EARLY)))
+                .contains("went back");
+        assertThat(check(new LookUp(DISK, 3, 1, EARLY), new LookUp(DISK, 0, 2, EARLY)))
+                .contains("went back");
     }
 
     @Test
     void findsAMirrorThatIsOlderThanItSays() {
-        assertThat(check(new LookUp(DISK, 3, 1, EARLY), new LookUp(DISK, 4, 1, new Stamp(1, 10)))).isEmpty();
+        assertThat(check(new LookUp(DISK, 3, 1, EARLY), new LookUp(DISK, 4, 1, new Stamp(1, 10))))
+                .isEmpty();
         assertThat(check(new LookUp(DISK, 3, 1, new Stamp(1, 10)))).contains("older than it says");
         assertThat(check(new LookUp(MEMORY, 9, 1, new Stamp(2, 3)))).contains("older than it says");
     }

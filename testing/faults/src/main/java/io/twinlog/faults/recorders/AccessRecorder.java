@@ -1,8 +1,8 @@
 package io.twinlog.faults.recorders;
 
+import io.twinlog.checker.features.AccessChecker;
 import io.twinlog.checker.features.AccessChecker.Right;
 import io.twinlog.checker.features.AccessChecker.Use;
-import io.twinlog.checker.features.AccessChecker;
 import io.twinlog.checker.features.Span;
 import io.twinlog.checker.features.Validity;
 import io.twinlog.client.Columns;

@@ -1,8 +1,8 @@
 package io.twinlog.faults.recorders;
 
+import io.twinlog.checker.features.Increment;
 import io.twinlog.checker.features.Increment.Counter;
 import io.twinlog.checker.features.Increment.Table;
-import io.twinlog.checker.features.Increment;
 import io.twinlog.checker.history.Stamp;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Result;
@@ -41,13 +41,16 @@ final class Counters {
     private final LongSupplier clock;
     private final Queue<Increment> acknowledged = new ConcurrentLinkedQueue<>();
     private final NavigableSet<Version> diskCommits = new ConcurrentSkipListSet<>();
-    private final NavigableMap<Long, Version> byTime = new ConcurrentSkipListMap<>(Map.of(Long.MIN_VALUE, Version.ZERO));
+    private final NavigableMap<Long, Version> byTime =
+            new ConcurrentSkipListMap<>(Map.of(Long.MIN_VALUE, Version.ZERO));
 
     /** Returns once a disk commit has been acknowledged. */
     Counters(Context context) {
         clock = context::now;
         for (Table table : Table.values()) {
-            create(context.operator().root(), table.isOnDisk() ? TableBuilder.diskTable(name(table)) : TableBuilder.memoryTable(name(table)));
+            create(
+                    context.operator().root(),
+                    table.isOnDisk() ? TableBuilder.diskTable(name(table)) : TableBuilder.memoryTable(name(table)));
         }
         context.operator().addCredential("writer", "write:" + TABLES);
         db = context.operator().connect("writer");
@@ -60,8 +63,7 @@ final class Counters {
     private void write(long writer, List<Table> tables) {
         Steps steps = new Steps();
         Map<Table, RowStep> adds = new EnumMap<>(Table.class);
-        tables.forEach(table ->
-                adds.put(table, raise(steps, name(table), writer)));
+        tables.forEach(table -> adds.put(table, raise(steps, name(table), writer)));
         Result result = db.run(steps);
         adds.forEach((table, add) -> acknowledged.add(new Increment(
                 new Counter(table, writer), count(result.row(add).orElse(null)) + 1, stamp(result.version()))));

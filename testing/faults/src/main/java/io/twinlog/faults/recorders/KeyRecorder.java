@@ -1,7 +1,7 @@
 package io.twinlog.faults.recorders;
 
-import io.twinlog.checker.features.KeyChecker.Answer;
 import io.twinlog.checker.features.KeyChecker;
+import io.twinlog.checker.features.KeyChecker.Answer;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
@@ -32,7 +32,8 @@ final class KeyRecorder implements Recorder {
     KeyRecorder(Context context) {
         this.context = context;
         Operator operator = context.operator();
-        Stream.of(TableBuilder.diskTable(ON_DISK), TableBuilder.memoryTable(IN_MEMORY)).forEach(table -> Counters.create(operator.root(), table));
+        Stream.of(TableBuilder.diskTable(ON_DISK), TableBuilder.memoryTable(IN_MEMORY))
+                .forEach(table -> Counters.create(operator.root(), table));
         operator.addCredential("repeater", "write:keyed_*");
         for (int i = 0; i < CLIENTS; i++) {
             Twinlog db = operator.connect("repeater").withTimeout(Duration.ofSeconds(1 + 4L * i));
@@ -42,12 +43,14 @@ final class KeyRecorder implements Recorder {
     }
 
     private void ask(Twinlog db) {
-        long key = context.now() / KEY_NANOS - (context.random().nextBoolean() ? 0 : context.random().nextInt(OLDEST_REPEAT));
+        long key = context.now() / KEY_NANOS
+                - (context.random().nextBoolean() ? 0 : context.random().nextInt(OLDEST_REPEAT));
         boolean onDisk = key % 2 == 0;
         Steps steps = new Steps();
         RowStep add = Counters.raise(steps, onDisk ? ON_DISK : IN_MEMORY, key);
         Result result = db.keyed("key" + key, new byte[0]).run(Prepared.once(steps.toProgram()), Arguments.none());
-        answers.add(new Answer(key, onDisk, Counters.count(result.row(add).orElse(null)), Counters.stamp(result.version())));
+        answers.add(new Answer(
+                key, onDisk, Counters.count(result.row(add).orElse(null)), Counters.stamp(result.version())));
     }
 
     @Override
@@ -55,6 +58,7 @@ final class KeyRecorder implements Recorder {
         Map<Long, Long> runs = new HashMap<>(Counters.read(context.operator().root(), ON_DISK));
         runs.putAll(Counters.read(context.operator().root(), IN_MEMORY));
         long keys = answers.stream().map(Answer::key).distinct().count();
-        return new Judgement("%,d answers for %,d keys".formatted(answers.size(), keys), KeyChecker.check(answers, runs));
+        return new Judgement(
+                "%,d answers for %,d keys".formatted(answers.size(), keys), KeyChecker.check(answers, runs));
     }
 }

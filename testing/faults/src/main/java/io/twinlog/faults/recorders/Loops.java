@@ -1,7 +1,7 @@
 package io.twinlog.faults.recorders;
 
-import io.twinlog.faults.report.Chronicle.Result.State;
 import io.twinlog.faults.report.Chronicle;
+import io.twinlog.faults.report.Chronicle.Result.State;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.twinlog.faults.recorders;
 
 import io.twinlog.checker.features.Increment.Counter;
 import io.twinlog.checker.features.Increment.Table;
-import io.twinlog.checker.features.MirrorChecker.LookUp;
 import io.twinlog.checker.features.MirrorChecker;
+import io.twinlog.checker.features.MirrorChecker.LookUp;
 import io.twinlog.checker.history.Stamp;
 import io.twinlog.client.Mirror;
 import io.twinlog.client.Twinlog;
@@ -27,7 +27,8 @@ final class MirrorRecorder implements Recorder {
         Twinlog db = context.operator().connect("mirror");
         Map<Table, Mirror> mirrors = new EnumMap<>(Table.class);
         Stream.of(Table.DISK, Table.MEMORY).forEach(table -> mirrors.put(table, db.mirror(Counters.name(table))));
-        context.loops().repeat(20, () -> mirrors.forEach((table, mirror) -> Calls.attempt(() -> lookUp(table, mirror))));
+        context.loops()
+                .repeat(20, () -> mirrors.forEach((table, mirror) -> Calls.attempt(() -> lookUp(table, mirror))));
     }
 
     private void lookUp(Table table, Mirror mirror) {
@@ -44,6 +45,8 @@ final class MirrorRecorder implements Recorder {
     public Judgement judge() {
         return new Judgement(
                 "%,d look-ups".formatted(lookUps.size()),
-                lookUps.isEmpty() ? List.of("no look-up worked") : MirrorChecker.check(counters.acknowledged(), lookUps));
+                lookUps.isEmpty()
+                        ? List.of("no look-up worked")
+                        : MirrorChecker.check(counters.acknowledged(), lookUps));
     }
 }

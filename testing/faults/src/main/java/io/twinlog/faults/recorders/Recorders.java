@@ -1,7 +1,7 @@
 package io.twinlog.faults.recorders;
 
-import io.twinlog.faults.report.Chronicle.Result.State;
 import io.twinlog.faults.report.Chronicle;
+import io.twinlog.faults.report.Chronicle.Result.State;
 import io.twinlog.faults.stage.Stage;
 import java.util.EnumMap;
 import java.util.List;
@@ -48,8 +48,8 @@ public final class Recorders implements AutoCloseable {
                     switch (kind) {
                         case WATCHES -> new WatchRecorder(context, counters());
                         case MIRRORS -> new MirrorRecorder(context, counters());
-case KEYS -> new KeyRecorder(context);
-case BACKUPS -> new BackupRecorder(context, counters());
+                        case KEYS -> new KeyRecorder(context);
+                        case BACKUPS -> new BackupRecorder(context, counters());
                         case AGENTS -> new AgentRecorder(context);
                         case CREDENTIALS -> new AccessRecorder(context);
                     });

@@ -1,8 +1,8 @@
 package io.twinlog.faults.recorders;
 
 import io.twinlog.checker.features.CounterChecker;
-import io.twinlog.checker.features.Increment.Table;
 import io.twinlog.checker.features.Increment;
+import io.twinlog.checker.features.Increment.Table;
 import io.twinlog.checker.features.WatchRecord;
 import io.twinlog.checker.history.Stamp;
 import io.twinlog.client.Twinlog;
