@@ -75,6 +75,9 @@ public abstract class Call extends Flight {
     @Nullable
     Connection connection;
 
+    /** The one that it last counted in, if it is a read that waits for room. */
+    ReadQueue.@Nullable Window window;
+
     Tried tried = Tried.NONE;
 
     /** When a lock manager first said that it does not know the former names which this call asks for. */

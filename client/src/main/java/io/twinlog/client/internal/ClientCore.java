@@ -212,7 +212,7 @@ public final class ClientCore {
         }
         refuseIfRejected();
         session.tick(now);
-        localCalls.sendWhatFits();
+        localCalls.tick();
         transactions.tick(now);
         idle = !(busy || session.waiting() || localCalls.waiting() || locator.searching());
         long period =

@@ -43,7 +43,6 @@ final class Connection implements Link.Listener {
 
     long attachSentAt;
     long attachAllowedAt;
-    final ReadWindow readWindow = new ReadWindow();
     int localCalls;
     int watches;
     long lastUsed;

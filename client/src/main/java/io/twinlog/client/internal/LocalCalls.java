@@ -5,10 +5,10 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.wire.Wire;
-import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -28,12 +28,8 @@ final class LocalCalls {
     private final BiConsumer<Call, Reply.Failed> onRefused;
     private final SentCalls inFlight = new SentCalls();
     private final ReadShare share = new ReadShare();
-    private final LoadShedder shedder = new LoadShedder();
-    /** The reads that wait for room in a node's {@link ReadWindow}. */
-    private final Queue<Call> unsent = new ArrayDeque<>();
-
-    private long lastFlight;
-    private boolean sending;
+    /** By kind, so that reads which wait for a disk hold up no others. */
+    private final Map<String, ReadQueue> queues = new LinkedHashMap<>();
 
     // Two samples of what the lock manager has answered.
     private Version longAnswered = Version.ZERO;
@@ -55,11 +51,10 @@ final class LocalCalls {
         this.sequences = sequences;
         this.session = session;
         this.onRefused = onRefused;
-        shedder.onAttached(0);
     }
 
     boolean waiting() {
-        return !inFlight.isEmpty() || !unsent.isEmpty();
+        return !inFlight.isEmpty() || !queues.values().stream().allMatch(ReadQueue::isEmpty);
     }
 
     /** The reads of interactive transactions never do, since the transactions wait before they begin. */
@@ -69,47 +64,37 @@ final class LocalCalls {
 
     void submit(Call call) {
         if (waitsForRoom(call)) {
-            if (unsent.isEmpty()) {
-                shedder.onQueueEmpty();
-            }
-            call.joinedAt = timing.recent();
-            shedder.onJoined(call);
-            unsent.add(call);
-            sendWhatFits();
+            ReadQueue queue = queues.computeIfAbsent(call.kind(), kind -> new ReadQueue());
+            queue.add(call, timing.recent());
+            sendWhatFits(queue);
         } else {
             send(call);
         }
     }
 
-    void sendWhatFits() {
-        if (sending) {
-            return;
-        }
-        sending = true;
-        try {
-            while (!unsent.isEmpty() && sendOrShedFirst()) {}
-        } finally {
-            sending = false;
+    void tick() {
+        if (!queues.isEmpty()) {
+            List.copyOf(queues.values()).forEach(this::sendWhatFits);
+            queues.values().removeIf(queue -> queue.isUnused(timing.recent()));
         }
     }
 
-    private boolean sendOrShedFirst() {
-        Call first = unsent.element();
+    private void sendWhatFits(ReadQueue queue) {
         long now = timing.recent();
-        if (shedder.sheds(first, now >= first.runBy() || first.isHopeless(lastFlight, now), unsent.size())) {
-            unsent.remove().drop();
-            return true;
-        }
-        Connection connection = anyNodeFor(first, now);
-        for (Tried full = first.tried; connection != null && !connection.readWindow.admits(connection.localCalls); ) {
-            full = full.and(connection.node);
-            connection = now - first.joinedAt < SPILL_AFTER ? null : nodes.reader(now, full);
-            if (connection == null) {
-                return false;
+        for (Call first = queue.firstInTime(now); first != null; first = queue.firstInTime(now)) {
+            Connection connection = anyNodeFor(first, now);
+            for (Tried full = first.tried;
+                    connection != null && queue.windowOf(connection.node).isFull(); ) {
+                full = full.and(connection.node);
+                connection = now - first.joinedAt < SPILL_AFTER ? null : nodes.reader(now, full);
+                if (connection == null) {
+                    return;
+                }
             }
+            queue.removeFirst();
+            first.window = connection == null ? null : queue.windowOf(connection.node);
+            sendOn(connection, first, now);
         }
-        sendOn(connection, unsent.remove(), now);
-        return true;
     }
 
     private void send(Call call) {
@@ -141,8 +126,15 @@ final class LocalCalls {
             call.sentAt = now;
             call.sendOn(connection, canMove(call) ? Math.min(call.runBy(), now + Timing.READ_PATIENCE) : call.runBy());
             inFlight.add(call);
-            connection.localCalls++;
+            countInFlight(call, 1);
             connection.lastUsed = now;
+        }
+    }
+
+    private static void countInFlight(Call call, int change) {
+        connectionOf(call).localCalls += change;
+        if (call.window != null) {
+            call.window.addInFlight(change);
         }
     }
 
@@ -206,18 +198,14 @@ final class LocalCalls {
     boolean onDone(Reply.Done done) {
         Call sent = settle(done.sequence());
         if (sent != null) {
-            Connection from = connectionOf(sent);
-            if (sent.command instanceof Command.Read) {
-                lastFlight = timing.recent() - sent.sentAt;
-                from.readWindow.onAnswered(
-                        from.lessDistance(lastFlight), sent.timeout, from.localCalls, timing.recent());
-                shedder.onServed();
+            if (sent.window != null) {
+                sent.window.onAnswered(sent, connectionOf(sent), timing.recent());
+                sendWhatFits(sent.window.queue());
             }
             if (sent.prefersFollower) {
                 avoidIfFarBehind(connectionOf(sent).node, new Version(done.epoch(), done.position()));
             }
             sent.done(done, sent.namesOf(done, connectionOf(sent).schema(), catalog));
-            sendWhatFits();
         }
         return sent != null;
     }
@@ -241,8 +229,9 @@ final class LocalCalls {
             return false;
         }
         ErrorCode code = failed.code();
-        if (code.retryable()) {
-            connectionOf(sent).readWindow.shrink();
+        ReadQueue.Window window = sent.window;
+        if (window != null && code.retryable()) {
+            window.shrink();
         }
         if (sent.command instanceof Command.Admin) {
             sent.failed(failed);
@@ -253,23 +242,23 @@ final class LocalCalls {
             goElsewhere(sent, failed);
         } else if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.TIMED_OUT) {
             connectionOf(sent).doubtClock();
-            if (code == ErrorCode.UNAVAILABLE
-                    || !waitsForRoom(sent)
-                    || !connectionOf(sent).readWindow.isServing(timing.recent())) {
+            if (code == ErrorCode.UNAVAILABLE || window == null || !window.isServing(timing.recent())) {
                 connectionOf(sent).node.avoidForReadsUntil = timing.now() + Timing.AVOID_READER;
             }
             goElsewhere(sent, failed);
         } else {
             onRefused.accept(sent, failed);
         }
-        sendWhatFits();
+        if (window != null) {
+            sendWhatFits(window.queue());
+        }
         return true;
     }
 
     private @Nullable Call settle(long sequence) {
         Call sent = inFlight.remove(sequence);
         if (sent != null) {
-            connectionOf(sent).localCalls--;
+            countInFlight(sent, -1);
         }
         return sent;
     }
@@ -298,12 +287,16 @@ final class LocalCalls {
 
     void abandon(Predicate<Call> which, String why) {
         for (Call sent : take(which)) {
-            connectionOf(sent).readWindow.shrink();
+            if (sent.window != null) {
+                sent.window.shrink();
+            }
             boolean hasLeft = connectionOf(sent).welcomed();
             String asked = connectionOf(sent).node.address + (hasLeft ? "" : ": " + Connection.NO_WELCOME);
             sent.abandon(hasLeft, why + " (asked " + asked + ")");
         }
-        LeaderSession.take(unsent, which).forEach(call -> call.abandon(false, why));
+        for (ReadQueue queue : List.copyOf(queues.values())) {
+            queue.take(which).forEach(call -> call.abandon(false, why));
+        }
     }
 
     private List<Call> take(Predicate<Call> which) {

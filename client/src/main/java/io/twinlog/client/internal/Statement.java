@@ -51,7 +51,9 @@ public final class Statement {
 
     /** The names of its tables. Programs that have the same are likely to wait for the same things. */
     String kind() {
-        if (kind == null) {
+        if (kind == null && program.steps().size() == 1 && program.steps().get(0) instanceof Step.OnTable only) {
+            kind = only.table();
+        } else if (kind == null) {
             kind = program.allSteps().stream()
                     .filter(Step.OnTable.class::isInstance)
                     .map(step -> ((Step.OnTable) step).table())

@@ -316,11 +316,12 @@ public final class LockingWorkspace extends WritingWorkspace {
             throw ErrorCode.BAD_REQUEST.failure("a part that locks only one step cannot write");
         }
         NavigableMap<byte[], Pending> own = pendingIn(table);
-        Pending earlier = own.get(key);
+        // A first write is by far the most common, and takes only this one search.
+        Pending earlier = own.put(key, new Pending(value, old));
         byte[] original = earlier == null ? old : earlier.original;
         if (value == null && original == null) {
             own.remove(key);
-        } else {
+        } else if (earlier != null) {
             own.put(key, new Pending(value, original));
         }
         undoOfRun.add(new Overwritten(own, key, earlier));

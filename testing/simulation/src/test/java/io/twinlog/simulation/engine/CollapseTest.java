@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
+import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
 import io.twinlog.ports.Coverage;
@@ -165,6 +166,32 @@ class CollapseTest extends EngineScenario {
                             new Arguments().add(numbered(200 * round + call)).add(new byte[2000]))));
         })));
         assertThat(await(db.reads().countAsync(Scan.of(DISK)))).isEqualTo(16_000);
+    }
+
+    /** The backlog is too long for its calls' timeouts, so many are refused or time out, and are made again. */
+    @Test
+    void aBusyDiskRowKeepsItsRateUntilItsBacklogHasGone() {
+        clients = many(9, _ -> cluster.connect().withTimeout(Duration.ofSeconds(4)));
+        cluster.nodes().forEach(node -> node.logDisk().setSlowness(20 * MILLISECOND));
+        double unhurried = commitsPerSecondOfOneRow(100);
+        assertThat(failed).isZero();
+
+        assertThat(commitsPerSecondOfOneRow(800)).isGreaterThan(0.8 * unhurried);
+        assertThat(failed).isPositive();
+    }
+
+    private double commitsPerSecondOfOneRow(int calls) {
+        long start = cluster.world().now();
+        var all = allOf(many(calls, number -> incrementUntilDone(clients.get(number % clients.size()))));
+        await(all);
+        return (double) calls * SECOND / (cluster.world().now() - start);
+    }
+
+    private CompletableFuture<Result> incrementUntilDone(Twinlog client) {
+        return increment(client, "busy", DISK).exceptionallyCompose(_ -> {
+            failed++;
+            return incrementUntilDone(client);
+        });
     }
 
     private Twinlog connect(int number) {

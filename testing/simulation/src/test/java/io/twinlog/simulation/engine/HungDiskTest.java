@@ -61,6 +61,18 @@ class HungDiskTest extends EngineScenario {
     }
 
     @Test
+    void readsOfMemoryTablesPassTheSameClientsReadsThatWaitForTheDisks() {
+        cluster.nodes().forEach(node -> node.tableDisk().hang(FOR_EVER, true));
+        var misses = many(2000, number -> db.reads().getAsync(DISK, id(numbered(number))));
+        cluster.runFor(200 * MILLISECOND);
+
+        long start = cluster.world().now();
+        assertThat(await(db.reads().getAsync(MEMORY, id("a")))).isEmpty();
+        assertThat(cluster.world().now() - start).isLessThan(20 * MILLISECOND);
+        assertThat(misses).noneMatch(CompletableFuture::isDone);
+    }
+
+    @Test
     void aCacheMissWaitsAloneAndIsRefusedAtItsDeadline() {
         cluster.nodes().forEach(node -> node.tableDisk().hang(FOR_EVER, true));
         CompletableFuture<Result> miss = db.withTimeout(Duration.ofSeconds(1)).runAsync(steps(steps -> {
