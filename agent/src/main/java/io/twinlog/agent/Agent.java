@@ -26,7 +26,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** The agent's sockets. One thread serves them all. */
+/** The agent's sockets. One thread serves them all, and checks the logins. */
 public final class Agent implements AutoCloseable {
     private static final int MOST_PATH_BYTES = 107;
     private static final int FILE_TYPE_BITS = 0xF000;
@@ -37,11 +37,14 @@ public final class Agent implements AutoCloseable {
     private final TicketKey ticketKey;
     private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
 
-    /** It takes the broker over. */
-    public Agent(Broker broker, String tables) {
-        this.broker = broker;
+    public Agent(Broker.Builder settings, String tables) {
+        this.broker = settings.tables(tables).loginsOn(loop.next()).open();
         this.connections = new OpenConnections();
         this.ticketKey = new TicketKey(broker, tables);
+    }
+
+    public Broker broker() {
+        return broker;
     }
 
     /** Start the process with a umask of 077, so that the socket is private from its first moment. */

@@ -236,13 +236,13 @@ class AgentTest {
     }
 
     private void startAs(String name) throws IOException {
-        broker = Broker.of(
+        Broker.Builder settings = Broker.of(
                         name,
                         cluster.seatAddresses(),
                         seats -> Twinlog.options(seats).timeout(PATIENCE))
-                .ttl(PATIENCE)
-                .open();
-        agent = new Agent(broker, "mqtt");
+                .ttl(PATIENCE);
+        agent = new Agent(settings, "mqtt");
+        broker = agent.broker();
         agent.serveAdapters(folder.resolve("socket"));
         connect();
     }

@@ -11,6 +11,7 @@ import io.twinlog.registry.Registry;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,7 @@ public final class Broker implements AutoCloseable {
         private Duration ttl = Duration.ofSeconds(3);
         private Consumer<Set<String>> onNewUsers = users -> {};
         private Login.Kind logins = Login.Kind.PASSWORD;
+        private @Nullable Executor loginThread;
 
         private Builder(String name, List<String> addresses, Function<List<String>, Options> client) {
             this.name = name;
@@ -75,6 +77,15 @@ public final class Broker implements AutoCloseable {
          */
         public Builder leavesUnknownUsers(boolean toTheBroker) {
             logins = toTheBroker ? Login.Kind.PASSWORD_OR_NO_ROW : Login.Kind.PASSWORD;
+            return this;
+        }
+
+        /**
+         * Has the logins checked on this one thread, which saves each admission a hand-over if the broker calls from there. By default
+         * they have their own, since a change of a large group keeps it busy for long. See journal/agent.md.
+         */
+        public Builder loginsOn(Executor thread) {
+            loginThread = thread;
             return this;
         }
 
@@ -118,7 +129,8 @@ public final class Broker implements AutoCloseable {
                 users::latestRead,
                 new PasswordChecks(Logins::newThread),
                 settings.onNewUsers,
-                Logins.Times.withTimeout(db.timeout()));
+                Logins.Times.withTimeout(db.timeout()),
+Objects.requireNonNullElseGet(settings.loginThread, Logins::newExecutor));
         attach();
     }
 

@@ -21,6 +21,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -69,7 +73,7 @@ public final class Logins implements AutoCloseable {
         }
     }
 
-    private final TaskThread thread = new TaskThread(Logins::newThread);
+    private final TaskThread thread;
     /** In the order of their deadlines, so that one timer serves them all. */
     private final ArrayDeque<Unread> unread = new ArrayDeque<>();
 
@@ -92,13 +96,20 @@ public final class Logins implements AutoCloseable {
             Supplier<Version> latestRead,
             PasswordChecks passwords,
             Consumer<Set<String>> onNewRows,
-            Times times) {
+            Times times,
+ Executor oneThread) {
+        this.thread = new TaskThread(oneThread);
         this.reads = new BatchedReads<>(table, this::onAnswer, accounts.keySet(), thread);
         this.latestRead = latestRead;
         this.passwords = passwords;
         this.onNewRows = onNewRows;
         this.times = times;
         thread.after(times.round, this::stepRound);
+    }
+
+    /** Its one thread ends when it has had no work for a while, so it needs no closing. */
+    static Executor newExecutor() {
+        return new ThreadPoolExecutor(0, 1, 5, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Logins::newThread);
     }
 
     static Thread newThread(Runnable task) {

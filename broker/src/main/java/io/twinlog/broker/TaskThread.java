@@ -2,52 +2,56 @@ package io.twinlog.broker;
 
 import java.time.Duration;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.LoggerFactory;
 
-/** One thread that runs tasks in order. A burst of them costs its scheduler's heap and lock one entry. */
+/** Runs tasks in order on one thread, which may have other work. A burst of them is one task of that thread. */
 final class TaskThread implements Executor {
-    /** Then the delayed tasks that are due get their turn. */
+    /** Then the thread's other work gets its turn. */
     private static final int MOST_IN_A_TURN = 1024;
 
-    private final ScheduledThreadPoolExecutor scheduler;
+    private final Executor thread;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isTurnDue = new AtomicBoolean();
+    private volatile boolean isStopped;
 
-    TaskThread(ThreadFactory factory) {
-        scheduler = new ScheduledThreadPoolExecutor(1, factory, new ThreadPoolExecutor.DiscardPolicy());
+    TaskThread(Executor thread) {
+        this.thread = thread;
     }
 
     @Override
     public void execute(Runnable task) {
-        if (!scheduler.isShutdown()) {
+        if (!isStopped) {
             tasks.add(task);
             askForATurn();
         }
     }
 
     void after(Duration pause, Runnable task) {
-        var unused = scheduler.schedule(() -> execute(task), pause.toNanos(), TimeUnit.NANOSECONDS);
+        CompletableFuture.delayedExecutor(pause.toNanos(), TimeUnit.NANOSECONDS, this).execute(task);
     }
 
     void stop() {
-        scheduler.shutdownNow();
+        isStopped = true;
     }
 
     private void askForATurn() {
         if (!isTurnDue.get() && !isTurnDue.getAndSet(true)) {
-            scheduler.execute(this::takeTurn);
+            try {
+thread.execute(this::takeTurn);
+} catch (RejectedExecutionException threadHasEnded) {
+stop();
+}
         }
     }
 
     private void takeTurn() {
-        for (int done = 0; done < MOST_IN_A_TURN && !tasks.isEmpty() && !scheduler.isShutdown(); done++) {
+        for (int done = 0; done < MOST_IN_A_TURN && !tasks.isEmpty() && !isStopped; done++) {
             try {
                 tasks.remove().run();
             } catch (RuntimeException | LinkageError error) {

@@ -255,7 +255,7 @@ class LoginsTest {
     }
 
     private Logins logins(PasswordChecks passwords, Logins.Times times) {
-        return new Logins(this::read, () -> Version.ZERO, passwords, changed -> {}, times);
+        return new Logins(this::read, () -> Version.ZERO, passwords, changed -> {}, times, Logins.newExecutor());
     }
 
     private CompletableFuture<List<User>> read(List<String> names) {

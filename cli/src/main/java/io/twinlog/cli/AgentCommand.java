@@ -99,14 +99,10 @@ final class AgentCommand implements Callable<Integer> {
                 .key("name", ColumnType.STRING)
                 .build();
         InetSocketAddress forRabbitMq = http == null ? null : httpAddress(http, insecure);
-        Broker broker = Broker.of(name, client.addresses(), client::optionsFor)
-                .tables(tables)
-                .ttl(Duration.ofMillis(ttlMs))
-                .open();
-        Agent agent = new Agent(broker, tables);
+        Agent agent = new Agent(Broker.of(name, client.addresses(), client::optionsFor).ttl(Duration.ofMillis(ttlMs)), tables);
         Runtime.getRuntime().addShutdownHook(new Thread(agent::close));
         if (forRabbitMq != null) {
-            agent.serveRabbitMq(forRabbitMq, new RabbitMqRules(broker.logins(), Set.copyOf(vhosts), exchange));
+            agent.serveRabbitMq(forRabbitMq, new RabbitMqRules(agent.broker().logins(), Set.copyOf(vhosts), exchange));
         }
         if (socket != null) {
             agent.serveAdapters(socket);
