@@ -107,7 +107,7 @@ final class Admitting {
 
     private void succeed(Registration registration, Result result) {
         Version version = result.version();
-        registry.noteSeen(version);
+        registry.seen = version;
         registration.onAdmitted(version);
         if (!outcome.complete(new Admission(registration, result, admit.claim()))) {
             // The caller has cancelled the future, or let it time out.
@@ -147,7 +147,7 @@ final class Admitting {
         forTheTimeLeft(registry.db, registry.timeoutNanos)
                 .run(registry.programs.look, Arguments.of(clientId), (result, error) -> {
                     if (result != null) {
-                        registry.noteSeen(result.version());
+                        registry.seen = result.version();
                     }
                     if (error != null) {
                         fail(error);

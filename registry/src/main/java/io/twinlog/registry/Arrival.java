@@ -18,7 +18,7 @@ public final class Arrival {
     final @Nullable Claimant claimant;
 
     Arrival(Registry registry) {
-        this(registry, registry.seen(), registry.threads.now(), null);
+        this(registry, registry.seen, registry.threads.now(), null);
     }
 
     private Arrival(Registry registry, Version seen, long time, @Nullable Claimant claimant) {

@@ -61,19 +61,15 @@ final class Connections {
 
     /** Null if the connection is gone, or belonged to an earlier broker of the same name. */
     @Nullable
-    Registration find(String id) {
+    synchronized Registration find(String id) {
         Registration found = id.startsWith(prefix, id.startsWith(Programs.MARK) ? Programs.MARK.length() : 0)
                 ? at(Integer.parseInt(id, id.lastIndexOf(':') + 1, id.length(), RADIX))
                 : null;
-        return found != null && idOf(found).equals(id) ? found : resumedAs(id);
+        return found != null && idOf(found).equals(id) ? found : resumed.get(id);
     }
 
-    private synchronized @Nullable Registration at(int place) {
+    private @Nullable Registration at(int place) {
         return place < used ? byPlace[place] : null;
-    }
-
-    private synchronized @Nullable Registration resumedAs(String id) {
-        return resumed.get(id);
     }
 
     List<Registration> all() {

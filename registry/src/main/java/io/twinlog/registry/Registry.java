@@ -23,7 +23,6 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -122,8 +121,6 @@ public final class Registry implements AutoCloseable {
         }
     }
 
-    private static final int PADDING = 16;
-
     final Twinlog db;
     final ClientThreads threads;
     final Programs programs;
@@ -132,8 +129,8 @@ public final class Registry implements AutoCloseable {
     final long timeoutNanos;
     final boolean keepsArguments;
 
-    /** Each admission writes it and each call reads this object, so it has a cache line to itself, in the middle of an array. */
-    private final AtomicReferenceArray<Version> seen = new AtomicReferenceArray<>(2 * PADDING + 1);
+    /** A recent version that the cluster has given to this broker. Only the event thread writes it. */
+    volatile Version seen = Version.ZERO;
 
     private final Presence presence;
     private final Executor listeners;
@@ -145,7 +142,6 @@ public final class Registry implements AutoCloseable {
     private Registry(Builder builder) {
         db = builder.db.inEpoch(0);
         threads = db.threads();
-        noteSeen(Version.ZERO);
         keepsArguments = builder.rows != null || !builder.columns.isEmpty();
         BiConsumer<Steps, Claim> rows = builder.rows != null ? builder.rows : (steps, claim) -> {};
         programs = new Programs(
@@ -280,16 +276,6 @@ public final class Registry implements AutoCloseable {
     /** Whether a call that failed with this is worth repeating for as long as the registry is open. */
     boolean outlasts(TwinlogException error) {
         return Trouble.passes(error) || Trouble.isAboutToken(error) || programs.lacksOwnTable(error);
-    }
-
-    /** A recent version that the cluster has given to this broker. */
-    Version seen() {
-        return seen.getAcquire(PADDING);
-    }
-
-    /** For the event thread. */
-    void noteSeen(Version version) {
-        seen.setRelease(PADDING, version);
     }
 
     boolean isClosed() {
