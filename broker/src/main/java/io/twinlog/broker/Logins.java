@@ -11,7 +11,6 @@ import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
 import io.twinlog.protocol.Version;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Logins implements AutoCloseable {
     /**
-     * @param read how long a new login waits for its user's row
+     * @param read how long a new login waits for its user's row while no read is answered
      * @param rehash how long a connection lives while its password is checked against a row's new hashes
      * @param round the pause after each {@linkplain BatchedReads#stepRound step of a round}
      */
@@ -50,9 +49,6 @@ public final class Logins implements AutoCloseable {
             return new Times(ofClient.plusMillis(250), Duration.ofSeconds(1), Duration.ofSeconds(1));
         }
     }
-
-    /** A login that may still be waiting for its first read. */
-    private record Unread(Login login, long deadline) {}
 
     private record PasswordInUse(String user, String fingerprint) {
         /** A broker may keep a password only as text, even if the client sent other bytes. */
@@ -74,8 +70,7 @@ public final class Logins implements AutoCloseable {
     }
 
     private final TaskThread thread;
-    /** In the order of their deadlines, so that one timer serves them all. */
-    private final ArrayDeque<Unread> unread = new ArrayDeque<>();
+    private final ReadDeadlines unread;
 
     private boolean isTimerSet;
     private final Map<String, Account> accounts = new ConcurrentHashMap<>();
@@ -104,6 +99,7 @@ public final class Logins implements AutoCloseable {
         this.passwords = passwords;
         this.onNewRows = onNewRows;
         this.times = times;
+        this.unread = new ReadDeadlines(times.read, System.nanoTime());
         thread.after(times.round, this::stepRound);
     }
 
@@ -211,7 +207,7 @@ public final class Logins implements AutoCloseable {
 
     private void check(Login login) {
         Account account = enter(login);
-        unread.add(new Unread(login, System.nanoTime() + times.read.toNanos()));
+        unread.add(login, System.nanoTime());
         failOverdueReads();
         var unused = reads.read(login.user, true).whenComplete((row, error) -> {
             if (error != null) {
@@ -224,17 +220,8 @@ public final class Logins implements AutoCloseable {
     }
 
     private void failOverdueReads() {
-        long now = System.nanoTime();
-        for (Unread first = unread.peek(); first != null; first = unread.peek()) {
-            if (first.login.firstRead.isDone()) {
-                unread.remove();
-            } else if (now - first.deadline >= 0) {
-                fail(first.login, new TimeoutException("Twinlog did not answer in time"));
-            } else {
-                setTimer(Duration.ofNanos(first.deadline - now));
-                return;
-            }
-        }
+        unread.takeOverdue(System.nanoTime(), login -> fail(login, new TimeoutException("Twinlog did not answer in time")))
+                .ifPresent(this::setTimer);
     }
 
     private void setTimer(Duration pause) {
@@ -253,6 +240,7 @@ public final class Logins implements AutoCloseable {
     }
 
     private void onAnswer(List<String> users, List<User> rows) {
+        unread.onAnswer(System.nanoTime());
         Map<String, User> former = new HashMap<>();
         Set<String> changed = new HashSet<>();
         for (int i = 0; i < users.size(); i++) {
