@@ -79,6 +79,14 @@ export class Site {
     this.#env.TWINLOG_CONNECT = /^--connect (.*)/m.exec(await this.cluster(`up --nodes ${nodes}`))?.[1];
   }
 
+  /** Puts a restored cluster in the place of one with a single node. @param {string} backup */
+  async restore(backup) {
+    await this.cluster("down");
+    rmSync(join(this.folder, "cluster/n1/data"), { recursive: true });
+    await this.twinlog(`restore --from ${backup} --data cluster/n1/data`);
+    await this.cluster("up");
+  }
+
   /** @param {string} words */
   cluster(words) {
     return this.twinlog(`cluster ${words} --dir cluster`);

@@ -156,14 +156,15 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
   }
 
   /** @param {string} clientId */
-  const hasRow = async (clientId) => (await site.twinlog("scan mqtt_sessions --json")).includes(`"${clientId}"`);
+  const hasMark = async (clientId) =>
+    new RegExp(`"${clientId}".*"stale":"[^"]*old`).test(await site.twinlog("scan mqtt_sessions --json"));
 
-  /** Waits until a clean start of a new ID does, or does not, write to disk. @param {boolean} leavesMark */
+  /** Waits until a clean start of a new ID does, or does not, leave a mark for "old". @param {boolean} leavesMark */
   async function untilCleanStart(leavesMark) {
     let clientId = "";
     await until(async () => {
       await startCleanElsewhere((clientId = randomUUID()));
-      return (await hasRow(clientId)) === leavesMark;
+      return (await hasMark(clientId)) === leavesMark;
     });
     return clientId;
   }
@@ -175,7 +176,7 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     adapted.stop();
     await startCleanElsewhere("older");
     const again = await startBroker("old", store);
-    await until(async () => !(await hasRow(stranger)));
+    await until(async () => !(await hasMark(stranger)));
     assert.deepEqual([await resumes(again, "older"), await resumes(again, "older")], [false, true]);
     assert.equal(await resumes(again, "untouched"), true);
     again.stop();
@@ -189,5 +190,16 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     await untilCleanStart(false);
     await startCleanElsewhere("listed");
     assert.deepEqual([await resumes(adapted, "listed"), await resumes(adapted, "spared")], [false, true]);
+    adapted.stop();
+  });
+
+  test("if it is younger than the backup that the cluster was restored from", async () => {
+    await site.twinlog("backup --to backup");
+    const home = await startBroker("old", new Store());
+    await resumes(home, "restored");
+    await site.restore("backup");
+    await untilCleanStart(true);
+    await startCleanElsewhere("restored");
+    assert.equal(await resumes(home, "restored"), false);
   });
 });

@@ -183,6 +183,7 @@ export class Agent {
     const connection = this.#connections.get(event.connection);
     if (event.event === "close") connection?.end(event.why, event.publish);
     else if (event.event === "rights") connection?.update(event);
+    else if (event.event === "restored") this.#sessions.report(this.#lostSocket.signal);
     else if (event.event === "audit") this.#audit(event.client, this.#lostSocket.signal);
   }
 

@@ -21,6 +21,9 @@ const RETURN_CODES = { bad_id: 2, id_in_use: 2, bad_user: 4, limit: 5, will: 5 }
 
 /** @type {typeof import("./types.js").useTwinlog} */
 export function useTwinlog(broker, options) {
+  if (options.storedClients !== undefined && typeof options.storedClients !== "function") {
+    throw new TypeError("options.storedClients must be a function that gives client IDs");
+  }
   let onReported = () => {};
   const agent = new Agent(options, {
     report: async (lostSocket) => (await older.report(lostSocket)) && onReported(),
@@ -181,7 +184,7 @@ class Admissions {
    */
   async #discardIfStale(client, connection) {
     const store = this.#broker.persistence;
-    await this.#older.exist();
+    await this.#older.survey();
     const brokers = connection.staleOn.filter(await joinStore(store, connection.broker));
     if (brokers.length === 0) return;
     await this.#closeDisplaced(client);

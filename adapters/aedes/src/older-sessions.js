@@ -13,13 +13,14 @@ const PAGE_CHARS = 32_768;
 /** The other brokers hear of a change within this time. */
 const NEWS_MS = 1000;
 
-/** Tells Twinlog of the sessions that Aedes stored before it had the adapter, or that there may be some. */
+/** Tells Twinlog of the sessions that Aedes stored before it had the adapter or before a restore, or that there may be some. */
 export class OlderSessions {
   #store;
   #agent;
   #options;
-  /** @type {Promise<boolean> | undefined} */
-  #exist;
+  /** @type {Promise<{ broker: string, origin: string, exist: boolean }> | undefined} */
+  #survey;
+  #lastReport = Promise.resolve(false);
 
   /**
    * @param {Persistence} store
@@ -32,24 +33,34 @@ export class OlderSessions {
     this.#options = options;
   }
 
-  /** Admissions wait for it, so that a new session is not taken for an older one. @returns {Promise<boolean>} */
-  exist() {
-    return (this.#exist ??= hasUnlistedSessions(this.#store).catch((error) => {
-      this.#exist = undefined;
-      throw error;
-    }));
+  /** Admissions wait for it, so that a new session is not taken for an older one. */
+  survey() {
+    return (this.#survey ??= this.#agent
+      .request({ op: "hello" })
+      .then(async ({ broker, origin }) => ({ broker, origin, exist: await hasUnlistedSessions(this.#store, origin) }))
+      .catch((error) => {
+        this.#survey = undefined;
+        throw error;
+      }));
   }
 
   /**
    * Tries until it has succeeded, or the socket is lost.
    * @param {AbortSignal} lostSocket
    */
-  async report(lostSocket) {
+  report(lostSocket) {
+    // The end of one list must not pass for the end of the next.
+    return (this.#lastReport = this.#lastReport.then(() => this.#reportUntilDone(lostSocket)));
+  }
+
+  /** @param {AbortSignal} lostSocket */
+  async #reportUntilDone(lostSocket) {
     const { warn = console.warn } = this.#options;
+    this.#survey = undefined;
     for (let failures = 0; !lostSocket.aborted; failures++) {
       try {
         if (!(await this.#reportOnce(lostSocket))) {
-          warn("Aedes has sessions from before Twinlog. Clean starts wait for a disk until storedClients lists them");
+          warn("Twinlog may not know all stored sessions. Clean starts wait for a disk until storedClients lists them");
         }
         return true;
       } catch (error) {
@@ -71,9 +82,10 @@ export class OlderSessions {
       return this.#agent.request({ op: "stored", clients, complete });
     };
     const { storedClients } = this.#options;
-    if (((await this.exist()) && (await hasUnlistedSessions(this.#store))) || storedClients) {
+    const { broker, origin, exist } = await this.survey();
+    if (exist || storedClients) {
       // Those that share the store must know this broker's marks for their own.
-      await joinStore(this.#store, (await this.#agent.request({ op: "hello" })).broker);
+      await joinStore(this.#store, broker);
       await send([], false);
       await sleep(NEWS_MS);
       if (!storedClients) return false;
@@ -88,7 +100,7 @@ export class OlderSessions {
       [page, chars] = [[], 0];
     }
     if (!(await send(page, true)).complete) throw new Error("the list must be sent again");
-    if (storedClients) await noteAllListed(this.#store);
+    if (storedClients) await noteAllListed(this.#store, origin);
     return true;
   }
 }

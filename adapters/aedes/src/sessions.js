@@ -36,23 +36,25 @@ export async function joinStore(store, broker) {
   return (other) => other === broker || topics.has(topicOf(other));
 }
 
-/** The store has this subscription of the reserved ID once Twinlog knows of all its sessions. */
-const ALL_LISTED = `${RESERVED_ID}/sessions/listed`;
+/** The store has this subscription of the reserved ID once these tables list all its sessions. @param {string} origin */
+const listedIn = (origin) => `${RESERVED_ID}/listed/${encodeURIComponent(origin)}`;
 
-/** @param {Persistence} store */
-export const noteAllListed = (store) => store.addSubscriptions({ id: RESERVED_ID }, [{ topic: ALL_LISTED, qos: 0 }]);
+/** @type {(store: Persistence, origin: string) => Promise<void>} */
+export const noteAllListed = (store, origin) =>
+  store.addSubscriptions({ id: RESERVED_ID }, [{ topic: listedIn(origin), qos: 0 }]);
 
 /**
- * Whether the store may have sessions from before the adapter. Aedes's stores can count their clients, but not list them.
+ * Whether the store may have sessions that these tables lack. Aedes's stores can count their clients, but not list them.
  * @param {Persistence} store
+ * @param {string} origin
  */
-export async function hasUnlistedSessions(store) {
-  const isNoted = async () =>
-    (await store.subscriptionsByClient({ id: RESERVED_ID })).some(({ topic }) => topic === ALL_LISTED);
-  if (await isNoted()) return false;
-  if ((await store.countOffline()).clientsCount === 0) await noteAllListed(store);
+export async function hasUnlistedSessions(store, origin) {
+  const readNotes = async () => (await store.subscriptionsByClient({ id: RESERVED_ID })).map(({ topic }) => topic);
+  const notes = await readNotes();
+  if (notes.includes(listedIn(origin))) return false;
+  if ((await store.countOffline()).clientsCount === Math.min(notes.length, 1)) await noteAllListed(store, origin);
   // Another broker may have found it empty meanwhile.
-  return !(await isNoted());
+  return !(await readNotes()).includes(listedIn(origin));
 }
 
 /**

@@ -18,6 +18,7 @@ import io.twinlog.broker.Connection;
 import io.twinlog.broker.ConnectionListener;
 import io.twinlog.broker.Denied;
 import io.twinlog.broker.Resumption;
+import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.Failure;
 import io.twinlog.server.json.Input;
@@ -26,6 +27,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,8 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
     /** An adapter that leaves more unread is cut off. */
     private static final int MOST_UNREAD_BYTES = 256 << 20;
 
+    private static final long RESTORE_POLL_MILLIS = 250;
+
     private static final CompletableFuture<Boolean> DONE = CompletableFuture.completedFuture(true);
 
     private final Channel channel;
@@ -52,6 +57,7 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
     private final LineWriter out;
     private final StoredSessions sessions;
     private final List<Device> devices = new ArrayList<>();
+    private Future<?> restoreWatch = DONE;
     private int openRequests;
     private boolean inputHasEnded;
 
@@ -98,7 +104,7 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
             case Messages.Resume(String ticket) -> withDevice(id, device -> device.resume(ticket, id));
             case Messages.Release(String connection) -> release(id, connection);
             case Messages.Discarded(String connection, var others) -> confirmDiscarded(id, connection, others);
-            case Messages.Hello() -> answer(id, json -> json.writeStringField("broker", broker.name()));
+            case Messages.Hello() -> greet(id);
             case Messages.Stored(var clients, boolean isLast) ->
                 when(
                         sessions.list(clients, isLast),
@@ -109,6 +115,25 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
                 answer(id, json -> {});
             }
         }
+    }
+
+    private void greet(JsonNode id) {
+        Twinlog db = broker.db();
+        stopWatchingForRestore();
+        restoreWatch = channel.eventLoop().scheduleWithFixedDelay(() -> {
+            if (!db.equals(broker.db())) {
+                stopWatchingForRestore();
+                out.write(json -> json.writeStringField("event", "restored"));
+            }
+        }, RESTORE_POLL_MILLIS, RESTORE_POLL_MILLIS, TimeUnit.MILLISECONDS);
+        when(ticketKey.origin(), origin -> answer(id, json -> {
+            json.writeStringField("broker", broker.name());
+            json.writeStringField("origin", origin);
+        }), error -> answer(id, Messages.error("unavailable", null, error.getMessage())));
+    }
+
+    private void stopWatchingForRestore() {
+        restoreWatch.cancel(false);
     }
 
     /** The key comes first, so that nobody is displaced by a connection that then cannot have a ticket. */
@@ -207,6 +232,7 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         sessions.close();
+        stopWatchingForRestore();
         for (Device device : List.copyOf(devices)) {
             device.release(() -> {});
         }

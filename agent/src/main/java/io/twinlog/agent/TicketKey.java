@@ -18,6 +18,12 @@ final class TicketKey {
         this.tables = tables;
     }
 
+    /** Names the tables that the key came from. A restore gives another name. */
+    CompletableFuture<String> origin() {
+        Twinlog db = broker.db();
+        return tickets().thenApply(_ -> Long.toHexString(db.clusterId()) + ":" + tables);
+    }
+
     CompletableFuture<Tickets> tickets() {
         Twinlog db = broker.db();
         if (!db.equals(source) || tickets.isCompletedExceptionally()) {
