@@ -120,16 +120,24 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
     private void greet(JsonNode id) {
         Twinlog db = broker.db();
         stopWatchingForRestore();
-        restoreWatch = channel.eventLoop().scheduleWithFixedDelay(() -> {
-            if (!db.equals(broker.db())) {
-                stopWatchingForRestore();
-                out.write(json -> json.writeStringField("event", "restored"));
-            }
-        }, RESTORE_POLL_MILLIS, RESTORE_POLL_MILLIS, TimeUnit.MILLISECONDS);
-        when(ticketKey.origin(), origin -> answer(id, json -> {
-            json.writeStringField("broker", broker.name());
-            json.writeStringField("origin", origin);
-        }), error -> answer(id, Messages.error("unavailable", null, error.getMessage())));
+        restoreWatch = channel.eventLoop()
+                .scheduleWithFixedDelay(
+                        () -> {
+                            if (!db.equals(broker.db())) {
+                                stopWatchingForRestore();
+                                out.write(json -> json.writeStringField("event", "restored"));
+                            }
+                        },
+                        RESTORE_POLL_MILLIS,
+                        RESTORE_POLL_MILLIS,
+                        TimeUnit.MILLISECONDS);
+        when(
+                ticketKey.origin(),
+                origin -> answer(id, json -> {
+                    json.writeStringField("broker", broker.name());
+                    json.writeStringField("origin", origin);
+                }),
+                error -> answer(id, Messages.error("unavailable", null, error.getMessage())));
     }
 
     private void stopWatchingForRestore() {

@@ -176,6 +176,22 @@ class AgentTest {
     }
 
     @Test
+    void aListOfSessionsIsCompleteOnlyAfterItsEarlierPages() throws IOException {
+        send("{'id':1,'op':'stored','clients':['first','','first'],'complete':false}");
+        send("{'id':2,'op':'stored','clients':['last'],'complete':true}");
+
+        assertThat(read()).hasToString("{\"id\":1,\"complete\":false}");
+        assertThat(read()).hasToString("{\"id\":2,\"complete\":true}");
+        assertThat(db.get("mqtt_sessions", with("client", "first"))).isPresent();
+        assertThat(db.get("mqtt_sessions", with("client", "last"))).isPresent();
+        assertThat(db.get("mqtt_sessions", with("client", ""))).isEmpty();
+        assertThat(ask("{'id':3,'op':'stored','clients':[7],'complete':true}")
+                        .at("/error/message")
+                        .asText())
+                .contains("clients[0]");
+    }
+
+    @Test
     void anEmptyClientIdIsRefused() throws IOException {
         assertThat(ask(admit("", "ada")).at("/error/reason").asText()).isEqualTo("bad_id");
     }

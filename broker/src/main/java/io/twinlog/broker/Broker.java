@@ -130,7 +130,7 @@ public final class Broker implements AutoCloseable {
                 new PasswordChecks(Logins::newThread),
                 settings.onNewUsers,
                 Logins.Times.withTimeout(db.timeout()),
-Objects.requireNonNullElseGet(settings.loginThread, Logins::newExecutor));
+                Objects.requireNonNullElseGet(settings.loginThread, Logins::newExecutor));
         attach();
     }
 

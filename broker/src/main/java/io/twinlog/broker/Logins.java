@@ -92,7 +92,7 @@ public final class Logins implements AutoCloseable {
             PasswordChecks passwords,
             Consumer<Set<String>> onNewRows,
             Times times,
- Executor oneThread) {
+            Executor oneThread) {
         this.thread = new TaskThread(oneThread);
         this.reads = new BatchedReads<>(table, this::onAnswer, accounts.keySet(), thread);
         this.latestRead = latestRead;
@@ -220,7 +220,8 @@ public final class Logins implements AutoCloseable {
     }
 
     private void failOverdueReads() {
-        unread.takeOverdue(System.nanoTime(), login -> fail(login, new TimeoutException("Twinlog did not answer in time")))
+        unread.takeOverdue(
+                        System.nanoTime(), login -> fail(login, new TimeoutException("Twinlog did not answer in time")))
                 .ifPresent(this::setTimer);
     }
 

@@ -36,7 +36,8 @@ final class ReadDeadlines {
     Optional<Duration> takeOverdue(long now, Consumer<Login> overdue) {
         for (Waiting first = waiting.peek(); first != null; first = waiting.peek()) {
             long waited = now - first.since;
-            long left = Math.min(timeoutNanos - Math.min(waited, now - lastAnswer), MOST_TIMEOUTS * timeoutNanos - waited);
+            long left =
+                    Math.min(timeoutNanos - Math.min(waited, now - lastAnswer), MOST_TIMEOUTS * timeoutNanos - waited);
             if (first.login.firstRead.isDone()) {
                 waiting.remove();
             } else if (left <= 0) {

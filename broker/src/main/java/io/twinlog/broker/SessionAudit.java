@@ -2,19 +2,27 @@ package io.twinlog.broker;
 
 import static io.twinlog.broker.UnlistedSessions.ANY_CLIENT;
 import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.Terms.not;
 
 import io.twinlog.broker.Sessions.Holders;
+import io.twinlog.client.Columns;
 import io.twinlog.client.Page;
+import io.twinlog.client.Result;
 import io.twinlog.client.Row;
+import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
 import io.twinlog.client.Transaction;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
 
@@ -93,7 +101,7 @@ public final class SessionAudit {
         if (!isComplete || keys.size() > BATCH_ROWS) {
             correct(List.of(ANY_CLIENT), clientId -> true);
         }
-        correct(keys, clientId -> true);
+        inBatches(keys, batch -> correct(listIfNew(batch), clientId -> true));
         if (isComplete) {
             correct(List.of(ANY_CLIENT), clientId -> false);
         }
@@ -134,7 +142,7 @@ public final class SessionAudit {
         return broker.db()
                 .reads()
                 .get(table, with("client", clientId))
-                .filter(row -> Sessions.holdersIn(row).has(broker.name()))
+                .filter(this::lists)
                 .isPresent();
     }
 
@@ -170,14 +178,46 @@ public final class SessionAudit {
         return kept;
     }
 
-    private void correct(List<String> clientIds, Predicate<String> isPresent) {
-        for (int first = 0; first < clientIds.size(); first += BATCH_ROWS) {
-            List<String> batch = clientIds.subList(first, Math.min(first + BATCH_ROWS, clientIds.size()));
-            broker.db().transact(transaction -> {
-                batch.forEach(clientId -> correct(transaction, clientId, isPresent));
-                return true;
-            });
+    /** Lists those that have no row, in one call. Returns those whose rows lack this broker. */
+    private List<String> listIfNew(List<String> clientIds) {
+        Steps steps = new Steps();
+        Map<String, RowStep> rows = new HashMap<>();
+        for (String clientId : clientIds) {
+            RowStep row = steps.get(table, with("client", clientId));
+            steps.when(
+                    not(row.found()),
+                    () -> steps.put(table, rowOf(clientId, Holders.NONE.with(broker.name())))
+                            .quiet());
+            rows.put(clientId, row);
         }
+        Result result = broker.db().run(steps);
+        rows.values().removeIf(row -> result.row(row).map(this::lists).orElse(true));
+        return List.copyOf(rows.keySet());
+    }
+
+    private boolean lists(Row row) {
+        return Sessions.holdersIn(row).has(broker.name());
+    }
+
+    private static Columns rowOf(String clientId, Holders holders) {
+        return with("client", clientId)
+                .and("current", String.join(",", holders.current()))
+                .and("stale", String.join(",", holders.stale()));
+    }
+
+    private static void inBatches(List<String> clientIds, Consumer<List<String>> action) {
+        for (int first = 0; first < clientIds.size(); first += BATCH_ROWS) {
+            action.accept(clientIds.subList(first, Math.min(first + BATCH_ROWS, clientIds.size())));
+        }
+    }
+
+    private void correct(List<String> clientIds, Predicate<String> isPresent) {
+        inBatches(
+                clientIds,
+                batch -> broker.db().transact(transaction -> {
+                    batch.forEach(clientId -> correct(transaction, clientId, isPresent));
+                    return true;
+                }));
     }
 
     private void correct(Transaction transaction, String clientId, Predicate<String> isPresent) {
@@ -191,11 +231,7 @@ public final class SessionAudit {
         } else if (next.equals(Holders.NONE)) {
             transaction.delete(table, with("client", clientId));
         } else {
-            transaction.upsert(
-                    table,
-                    with("client", clientId)
-                            .and("current", String.join(",", next.current()))
-                            .and("stale", String.join(",", next.stale())));
+            transaction.upsert(table, rowOf(clientId, next));
         }
     }
 }

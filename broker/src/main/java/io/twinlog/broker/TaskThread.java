@@ -33,7 +33,8 @@ final class TaskThread implements Executor {
     }
 
     void after(Duration pause, Runnable task) {
-        CompletableFuture.delayedExecutor(pause.toNanos(), TimeUnit.NANOSECONDS, this).execute(task);
+        CompletableFuture.delayedExecutor(pause.toNanos(), TimeUnit.NANOSECONDS, this)
+                .execute(task);
     }
 
     void stop() {
@@ -43,10 +44,10 @@ final class TaskThread implements Executor {
     private void askForATurn() {
         if (!isTurnDue.get() && !isTurnDue.getAndSet(true)) {
             try {
-thread.execute(this::takeTurn);
-} catch (RejectedExecutionException threadHasEnded) {
-stop();
-}
+                thread.execute(this::takeTurn);
+            } catch (RejectedExecutionException threadHasEnded) {
+                stop();
+            }
         }
     }
 

@@ -99,7 +99,8 @@ final class AgentCommand implements Callable<Integer> {
                 .key("name", ColumnType.STRING)
                 .build();
         InetSocketAddress forRabbitMq = http == null ? null : httpAddress(http, insecure);
-        Agent agent = new Agent(Broker.of(name, client.addresses(), client::optionsFor).ttl(Duration.ofMillis(ttlMs)), tables);
+        Agent agent = new Agent(
+                Broker.of(name, client.addresses(), client::optionsFor).ttl(Duration.ofMillis(ttlMs)), tables);
         Runtime.getRuntime().addShutdownHook(new Thread(agent::close));
         if (forRabbitMq != null) {
             agent.serveRabbitMq(forRabbitMq, new RabbitMqRules(agent.broker().logins(), Set.copyOf(vhosts), exchange));
