@@ -120,4 +120,27 @@ Last, two agents with both commits and two with neither ran side by side on 32 c
 
 The third step was worse on both new agents, and its cause was not found. A guess is that the heap grows just then.
 
-Not built: one thread for everything, and checking a cached hash within the admission's own transaction, which would save the separate read of the user.
+### One thread fewer
+
+These are shares of the CPU time for new IDs, in one run each on a crowded machine.
+
+| thread | 770097c3, at 15,000 a second | the logins on the sockets' thread, at 15,000 and then flat out |
+| --- | --- | --- |
+| Sockets, JSON and tickets | 37% | 47%, with the logins |
+| Logins | 27% | |
+| Twinlog's client | 27% | 22% |
+| The collector | 5% | 28% |
+
+Waking and parking the logins' thread was 7%. No method of the agent has over 3%, apart from the sockets' system calls: the largest are misses in the map of users, the map of connections and the users' rows.
+An admission and its release allocate about 17 KB. JSON's parser has 13% of that, the parsing of hashes 8%, and tickets and connections' IDs 5% each.
+
+| µs each, side by side at a load of 90 on 32 cores | takeovers at 12,000 | new IDs at 15,000 | new IDs, flat out |
+| --- | --- | --- | --- |
+| A thread for the logins | 98, 74, 90, 90, 77 | 74, 62, 59 | 59 |
+| The logins on the sockets' thread. Chosen | 84, 70, 82, 83, 76 | 55, 63, 54 | 67 |
+
+So it saves about 8% below saturation. Flat out it was worse here, and better in another run (56 against 63). The latencies, of 10 ms to 2 s, were mostly worse with it, but on shared cores they show how much of the machine three threads get against two.
+**The aim of 2 ms is still missed, as far as is known.** At 50,000 a second both cores are nearly full, so any collection makes a queue. It needs about half the present CPU time, and no single part has that much.
+Running the logins on the client's event thread cost the same within the noise (50 to 92 µs against 49 to 89). It was left, since a large group's change would hold up the lease's renewals there.
+
+Not built: checking a cached hash within the admission's own transaction, which would save the separate read of the user.

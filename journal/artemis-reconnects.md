@@ -49,6 +49,25 @@ Most later rounds took about 1.25 s even on stock Artemis, and one took 0.3 s. T
 
 **50,000 devices and three brokers have no quiet figure**, since those runs were cut off after 45 s with none printed. On eight crowded cores, before the last change and with no slow hash, three rounds took 47, 27 and 17 s, against 22, 22 and 15 s for stock Artemis.
 
+## Refusals in a storm
+
+A cold broker on busy cores read its users more slowly than they came, and refused each device whose read had waited 5 s in its own queue. That device then connected again. Now a login waits while Twinlog answers other reads, for up to six timeouts (`ReadDeadlines`). In an outage it is refused as soon as before.
+
+| `ConnectBenchmark 50000 3 2`, one run each on eight crowded cores | refusals | rounds, s (stock) | CPU, s (stock) |
+| --- | --- | --- | --- |
+| Before | 4,898 | 25.1, 14.7 (16.4, 13.0) | 137, 56 (73, 34) |
+| After | 0 | 20.6, 19.3 (12.7, 9.8) | 108, 61 (57, 23) |
+
+So the refusals are gone, and **the ratio of 1.15 is still missed without a slow hash**. The compiler had 42% of a broker's CPU time in the first round, and the logins' thread and Twinlog's client 9% together.
+
+With Artemis's hash, 16,000 devices took 27.1 and 6.0 s, against 21.4 and 12.5 s on stock. PBKDF2 had 25% of the first round. Two other ways to compute it were timed by themselves, and not taken, since each needs an HMAC of our own and neither helps a cold broker:
+
+| µs for 1,024 rounds of SHA-1 | first thousand | fourth thousand |
+| --- | --- | --- |
+| The JDK's `Mac`. It stays | 539 | 321 |
+| One digest and two buffers, with no garbage | 523 | 298 |
+| Clones of the two keyed states | 589 | 230 |
+
 ## The six private fields
 
 Each was looked for in the public hooks of Artemis 2.58's source. None has one that keeps the promises, so all stay.

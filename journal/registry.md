@@ -108,6 +108,9 @@ From feature level 5, a broker watches the table of clients for writes that repl
 
 **The aim of 85% is missed.** That is the share of the watch alone. The registry's brokers still take twice the CPU time of hand-written ones, and its wider rows may explain the lock manager's last microsecond.
 
+A later profile, with one node on eight crowded cores, gave the brokers 7.1 to 8.3 µs for a transaction, against 4.2 to 6.4 by hand. The collector had 18% (12% by hand), the listeners' threads 10%, the text of connections' IDs 4%, and the write of the latest version with its readers about 10%.
+Giving that version a cache line of its own, and comparing a loser's ID outside the lock (44b85433), gave 9.1, 8.1 and 7.9 µs against 9.5, 7.7 and 8.7, side by side. It was removed.
+
 A notice costs the lock manager about 5 µs, as much as a whole transaction. Our guess is that all workers write to the same small trees. With three nodes on eight crowded cores, the watch's gain was lost in the noise.
 Either kind of watch costs its follower about 0.3 µs for each transaction, since it reads every entry again.
 

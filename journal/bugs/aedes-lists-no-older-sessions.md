@@ -6,6 +6,7 @@
 
 **Fix.** A broker that has not listed its sessions says so in the row of the empty client ID. Every broker watches that row, and counts those that it names as holders of every ID. So a clean start marks them, and the rest works as before.
 The agent's request `stored` sets that state, or lists IDs and ends it, through `SessionAudit.list`. The adapter counts the store's clients at its first start, and notes in the store if there were none. An audit asks the adapter about each mark, and removes those that ended no session, so that made-up IDs do not fill the table.
+A restored table also lacks sessions, those that began after its backup. So the store's note names the cluster, and the agent tells the adapter when that has changed.
 Artemis now audits as it starts, and names itself in that row while it lists many sessions.
 
 **Options that lost.**
@@ -17,7 +18,9 @@ Artemis now audits as it starts, and names itself in that row while it lists man
 | Record every clean start | Each would wait for a disk, in every fleet, for ever |
 | Read the empty ID's row in each admission | One more step on one hot key, for ever. It would only move the moment at which a broker has joined by the watch's delay |
 
-**Cost.** One more watch for each broker. While a broker is named in that row, a clean start elsewhere waits for a disk commit, unless the ID already has the mark. That was not timed.
+**Cost.** One more watch for each broker. While a broker is named in that row, a clean start elsewhere waits for a disk commit, unless the ID already has the mark. With one node on a crowded machine, the median clean start took 11 to 15 ms then, and 6, 9 and 18 ms otherwise, so the noise hides it.
+Listing 20,000 IDs took 11.4 s with a round trip for each, and 4.5 s with one for each 64, in one run each.
 A clean start from before the broker first joined is still unknown to it, since nobody had a reason to record it.
 
-**Test.** The last two cases of `adapters/test/stored-sessions.test.js`, with real agents and Aedes.
+**Test.** The last three cases of `adapters/test/stored-sessions.test.js`, with real agents and Aedes, and `BrokerTest.aCleanStartDuringTheFirstAuditEndsAnOlderSession`.
+With a real Redis and with Level, the earlier adapter resumed the ended session, and this one did not. It was also right with a real MongoDB, and with both forms of `storedClients` in the manual. The first fix (92d9107d) still resumed a session after a restore.
