@@ -59,6 +59,9 @@ final class CallRunner {
     /** Waking a thread takes about this long, so a shorter wait is better spent trying. */
     private static final long SPIN_NANOS = 60_000;
 
+    /** Each spin in vain doubles the sleep that follows, up to this. The latch's holder may have lost its processor. */
+    private static final long LONGEST_SLEEP_NANOS = 8 * SPIN_NANOS;
+
     private static final long NOT_BLOCKED = -1;
     private static final Failure NOT_CAUGHT_UP =
             ErrorCode.UNAVAILABLE.failure("this node is not caught up with a lock manager");
@@ -82,6 +85,10 @@ final class CallRunner {
 
     private Safepoint.Entry entry = Safepoint.Entry.REFUSED;
     private int nextFrame;
+
+    /** How many calls are loaded together. A batch that ends early wastes the loading of the rest, so that halves it. */
+    private int loadedAtOnce = CALLS;
+
     private int heldBatches;
     private long allowance;
     private long nowNanos;
@@ -89,6 +96,7 @@ final class CallRunner {
     private long groupWork;
     private int groupCalls;
     private int tries;
+    private long lastSleepNanos;
     private long blockedSinceNanos = NOT_BLOCKED;
 
     CallRunner(Worker worker) {
@@ -137,6 +145,7 @@ final class CallRunner {
             return onBlocked(tools);
         }
         tries = 0;
+        lastSleepNanos = 0;
         blockedSinceNanos = NOT_BLOCKED;
         if (isBatchFull(writing)) {
             putBackAll();
@@ -188,8 +197,8 @@ final class CallRunner {
 
     /** Gives the first calls their frames, or ends the batch if none of the rest can run. */
     private void loadNext(@Nullable ExecutionContext tools) {
-        frames.clear();
-        while (frames.planBytes() < LOADED_PLAN_BYTES && !calls.isEmpty()) {
+        clearFrames();
+        while (frames.size() < loadedAtOnce && frames.planBytes() < LOADED_PLAN_BYTES && !calls.isEmpty()) {
             Call call = calls.removeFirst();
             if (canRun(call, tools)) {
                 load(call, Objects.requireNonNull(tools));
@@ -204,6 +213,12 @@ final class CallRunner {
         } else {
             leave(tools);
         }
+    }
+
+    private void clearFrames() {
+        int wanted = nextFrame < frames.size() ? loadedAtOnce / 2 : loadedAtOnce + Math.ceilDiv(frames.size(), 4);
+        loadedAtOnce = Math.clamp(wanted, GROUP_CALLS, CALLS);
+        frames.clear();
     }
 
     private boolean hasSpunEnough() {
@@ -422,7 +437,11 @@ final class CallRunner {
         if (tired || (entry == Safepoint.Entry.FREE && place.safepoint.isStopped())) {
             leave(tools);
         }
-        return tired ? SPIN_NANOS : 0;
+        if (!tired) {
+            return 0;
+        }
+        lastSleepNanos = Math.clamp(2 * lastSleepNanos, SPIN_NANOS, LONGEST_SLEEP_NANOS);
+        return lastSleepNanos;
     }
 
     private void endGroup(ExecutionContext tools) {
@@ -458,7 +477,7 @@ final class CallRunner {
                 held.handTo(tools.writing.manager.tail());
             }
         }
-        frames.clear();
+        clearFrames();
         answers = null;
         groupCalls = 0;
         entry = Safepoint.Entry.REFUSED;
