@@ -82,6 +82,8 @@ An attempt that locks everything keeps its first age, so it wounds the holder an
 
 The check did not make the two older remedies needless. At 1.8 ms the 223 fell to 207 without running again after a long wait in the client, to 181 without going one at a time, and to 170 without both.
 
+Transfers among 2, 10 or 100 rows, from one client or 16, ran at 0.97 to 1.03 times their former rate.
+
 The floor is four messages a turn: two for the log and two for the client. That allows about 385 a second at 1.3 ms and 280 at 1.8, so the row is at four fifths of it. Only showing the next holder an uncommitted row could pass it.
 
 ## What lost
@@ -94,6 +96,7 @@ The floor is four messages a turn: two for the log and two for the client. That 
 | Event threads pass at most every 0.2 ms | The same as those two |
 | Five event threads, not 16 | 2.5 cores fewer in the driver, and a median of 11 ms |
 | Check the earlier reads as the lock is granted, in slow lines (93948ad5) | A quarter more under overload. But it locks those reads, so one user whose commit waits for a slow disk would hold up the whole row |
+| Lock a busy row exclusively, though its function used a plain get | In the simulator, 32 callers moved amounts among 2 to 100 rows. The rate was 0.97 to 1.18 times if all wrote, but 0.74 to 1.01 if four in five only read. It was one line, and has no commit |
 | Show the next holder a write before it commits | It would save the round of the log, and break the promise of committed rows |
 
 The four trials on batching were switches in a build that is not in this history, 4 s each in one run. The hottest ID fell behind in all of them.

@@ -21,3 +21,8 @@ Now at most 256 refused threads wait for a processor, and a caller that must que
 No order of work can do it. Each thread is always in a call, so the mean call lasts the number of threads over the calls that end in a second. A mean under 300 ms needs those 330,000, which is a matter of processors.
 
 **Test.** `CrowdTest.aStormOfTransactionsEndsByItsDeadline`, which is expected to fail. Each refusal there takes 50 µs of a scripted clock, in place of saturated processors.
+
+**A profile.** On 68934cda and eight very busy cores, two storms committed 12,700 and 14,200 a second in time, where 1,000 patient threads got 26,700. They refused 34,000 and 39,000 a second, nine in ten of them late.
+The process took 50 µs for each call that ended. Over half of that was in the JVM: resuming cold stacks, scheduling them and collecting. Stack traces were 6%. So 330,000 a second would need about ten cores, however cheap the client's own code were.
+
+The test alone could pass if a long queue were refused early, on a guess of what a refusal costs. That was not built. The same guess would refuse calls during a failover that would have succeeded, and the storm would be as late as before.
