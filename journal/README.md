@@ -58,6 +58,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [What limits the wave on one machine](wave-limits.md)
 - [What a prepared transaction costs the lock manager and the client](transaction-cost.md)
 - [Flattening the path of a call, and why calls do not run on every node](call-path.md)
+- [Other shapes against 0.5.0](other-shapes.md)
 - [Followers apply beside their loop](appliers.md)
 - [Ten thousand watches](many-watches.md)
 - [Coming back: restarts, copies and lost zones](coming-back.md)
