@@ -116,3 +116,24 @@ Having the node take no more of a session's calls after a refusal, until one had
 **Still missed.** Cold reads keep two thirds of their peak on crowded cores. Scans on any node kept 0.83 in one seed of `CollapseTest`. The guess was that a follower stands idle while clients avoid it. It was wrong: all three were [busy refusing reads](bugs/refusing-reads-takes-a-nodes-time.md), which is fixed.
 
 On 11f9ce58 and a few later commits, 5,000 plain clients and three nodes shared four cores with other work. After one kill all were well in 3.5 s, the slowest call took 2.3 s, and no lease ended.
+
+## Scans of the disk
+
+On a quiet machine, with nine nodes of two cores, one run of `bench measure tenants` on cfc82b9d gave:
+
+| p99, ms | Calm | Calls | Scans | Counts | Bulk writes | Disk writes | Disk counts |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| In memory | 7.5 | 47 | 17 | 21 | 29 | 28 | **68** |
+| On disk | 10 | **89** | 26 | 31 | 47 | **66** | **85** |
+
+Disk counts escaped `BulkLimiter` in two ways. A count's first run only asks for rows, so it passed for a small call, and the session's next calls began without a rest. And the readers' time was free.
+Such a run now counts as neither size, and a bulk call pays 4 ns for each byte that it fetched. In `FloodTest` the small calls' p50 fell from 2.7 to 0.8 ms and their p99 from 4.1 to 2.0. The flood lost two thirds of its rate.
+
+The two doubtful mechanisms were switched off again, now under a slow disk log. Without the forecast in `AdmissionQueue`, calls with timeouts of 300 ms did as well, with 30% more refusals.
+The lower limit in `DiskBacklog` changed nothing, but these calls were too small to reach it. Both stay. That scenario found [another bug](bugs/busy-workers-starve-publishing.md).
+
+## A busy disk row
+
+After an outage on crowded nodes, the wave took minutes to catch up, and calls were refused because hundreds waited for one lock. That looked like a collapse that feeds itself.
+On three real nodes the line was for a row of the wave's permissions, and all was normal 15 s after an outage of 23 s. In the simulator a row with 15 s of backlog made 44 to 49 commits a second throughout, with or without refusals and timeouts.
+So it is probably the row's ceiling of one commit for each round of both logs, and a backlog drains only by what is spare of that. `CollapseTest` keeps the case. Several commits of one row in a flush would need its lock to go before its publish.

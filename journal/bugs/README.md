@@ -6,6 +6,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | --- | --- |
 | [A kick was forgotten while a broker was away](a-kick-is-forgotten-while-a-broker-is-away.md) | Fixed |
 | [A transaction waited for a locked row that it never asked for](reading-ahead-waits-for-a-lock.md) | Fixed |
+| [Busy workers starved the publishing of disk commits](busy-workers-starve-publishing.md) | Partly fixed |
 | [Under overload, nodes spent their time on refusing reads](refusing-reads-takes-a-nodes-time.md) | Fixed |
 | [A new watch repeated a commit that a reset had moved](a-new-watch-repeats-a-moved-commit.md) | Partly fixed |
 | [A resumed copy of the disk tables took the whole change log again](a-resumed-copy-resends-the-change-log.md) | Fixed |
