@@ -10,6 +10,7 @@ import io.twinlog.cluster.messages.PeerMessage.LargeProbe;
 import io.twinlog.cluster.messages.PeerMessage.LinkTrial;
 import io.twinlog.cluster.messages.PeerMessage.Probe;
 import io.twinlog.cluster.messages.PeerMessage.ProbeReply;
+import io.twinlog.ports.Coverage;
 import io.twinlog.ports.Lane;
 import java.util.HashSet;
 import java.util.List;
@@ -81,6 +82,7 @@ public final class Probes {
     void examine() {
         long now = context.now();
         if (!examining()) {
+            Coverage.EXAMINATION_BEGUN.mark();
             examinedSince = now;
             dueAt = now;
             loop.begin(now);

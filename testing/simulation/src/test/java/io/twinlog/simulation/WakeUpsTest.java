@@ -11,6 +11,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.cluster.ClusterSettings.Sizes;
 import io.twinlog.node.NodeSettings;
 import io.twinlog.node.leader.EngineSettings;
+import io.twinlog.ports.Coverage;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.simulation.world.World;
 import java.util.List;
@@ -61,13 +62,29 @@ class WakeUpsTest {
 
     @Test
     void oneShortPauseOfTheLeaderStartsNoExamination() {
+        long before = examinations();
+        long wakeUps = 0;
         for (int pause = 0; pause < 4; pause++) {
-            SimulatedNode leader = cluster.awaitLeader();
-            leader.pause();
-            cluster.runFor(70 * MILLISECOND);
-            leader.resume();
-            assertThat(wakeUpsOfAFollowerInASecond()).isLessThan(950);
+            pauseTheLeader(70 * MILLISECOND);
+            wakeUps += wakeUpsOfAFollowerInASecond();
         }
+        assertThat(examinations()).isEqualTo(before);
+        assertThat(wakeUps / 4).isLessThan(950);
+
+        pauseTheLeader(250 * MILLISECOND);
+        cluster.runFor(SECOND);
+        assertThat(examinations()).isGreaterThan(before);
+    }
+
+    private void pauseTheLeader(long nanos) {
+        SimulatedNode leader = cluster.awaitLeader();
+        leader.pause();
+        cluster.runFor(nanos);
+        leader.resume();
+    }
+
+    private long examinations() {
+        return world.trace().count(Coverage.EXAMINATION_BEGUN);
     }
 
     private long wakeUpsOfAFollowerInASecond() {
