@@ -1,5 +1,6 @@
 package io.twinlog.server.warmup;
 
+import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.node.Node;
 import io.twinlog.node.replica.EngineStatus;
 import io.twinlog.ports.Clock;
@@ -44,6 +45,8 @@ public final class SuccessorWarmup implements AutoCloseable {
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().name("understudy").daemon().factory());
 
+    private final SurgeDetector surge = new SurgeDetector();
+
     private int looksAsHeir;
     private volatile boolean leads;
 
@@ -58,7 +61,10 @@ public final class SuccessorWarmup implements AutoCloseable {
     /** Call this on the node's loop. */
     private void look() {
         looksAsHeir = node.isHeir() ? looksAsHeir + 1 : 0;
+        MemoryState memory = node.engine().memory();
+        surge.add(memory.epoch(), memory.registration(), memory.committed().position());
         if (looksAsHeir >= LOOKS_BEFORE_DRILL
+                && !surge.isSurging()
                 && !DRILLED.get()
                 // On a small machine the warm-up slows this node, and with it every commit that needs its vote.
                 && node.cluster().status().mayLoseOne()
