@@ -62,6 +62,31 @@ That was not built, because it would take the cores of the restarting nodes wher
 **Both aims are still missed, and the cheaper handshakes did not shorten the gap.** So the guess that they fill the 1.2 s after listening was wrong, or something else has taken their place. That needs a trace on a quiet machine.
 The warm-up seems to gain 0.3 s and 2.3 s, but that is one pair of runs.
 
+### The third attempt
+
+**The nodes of `bench measure` and of the fault runner had no start cache.** Their class path also held the test tools, from another folder, so the JVM refused the cache, and its complaint was switched off. A log of class loading showed it: none of 8,000 classes came from the cache.
+They now get the product's class path (c3b32f8c). On a crowded machine a restarted node's main thread then used 1.0 s and not 2.6, in one profile each. Users' nodes were never affected. Which earlier timings were is not known.
+
+With that, and with the survivor's warm-up put back, `power-cut` ran twice on a host that stalled. Times are seconds after the kill.
+
+| | New heirs drill at once | They wait for the flood to pass |
+| --- | --- | --- |
+| The last node listens | 4.1 | 3.8 |
+| The first commit | 6.4 | 5.5 |
+| Every device is back | 22.7 | 15.9 |
+| Returning calls a second, once under way | 119,000 to 279,000 | 311,000 to 526,000 |
+| Cores that each of the two heirs used | 2.4 | 1.0 |
+| Time that all cores together waited for the host | 190 | 40 |
+
+The two new heirs began their drills 2 s after the reset, in the middle of the highest load, and an overloaded lock manager waits for followers that fall behind. So an heir now waits while the rate is half as high again as before the failover, for up to a minute (`SurgeDetector`).
+The cores that this frees are certain, but the host explains some of the difference in time. The cost is that a second failover within that minute may meet cold code. A plain delay would have had that cost after every failover.
+
+**Both aims are still missed**, and the cache did not show in the time to listen. For the first five seconds of the new epoch only 2,000 to 31,000 returning calls got through in each, while the wave's own backlog ran and the lock manager read users from its disk.
+It was no heir, so it had none of them cached. Filling that cache by a scan is the next step, and is not built.
+
+The survivor's warm-up stays out. It did not shorten the gap, and it has now met the fault runner, with five nodes on eight very crowded cores. Two scenarios of power loss passed. The third failed, since nodes took up to 10 s to listen and calls passed their deadlines.
+There was no run without it to compare with, but it does take cores from restarting nodes that share its machine.
+
 ## The drill stays
 
 JDK 25 can also cache method profiles, which might have replaced the [drill](warm-successor.md). We tried the best case, a cache that was trained on the wave itself.
@@ -97,12 +122,16 @@ Later profiles, of three million devices under TLS, found more.
 On a quiet machine, with nine nodes of three cores, TLS and 60,000 transactions a second, a killed follower was ready 10.5 s after its start. The aim is 8 s. That is one run of `bench measure rejoin` on 4ba22eee.
 It listened after about 2 s, began to copy 1 s later, and copied for 7.4 s. Over the whole time its loop was 52% busy, and each applier 34%. The wave's p99 was 10.4 ms.
 
+One run with the start cache, on a host that stalled, took 13.6 s, of which the copy was 10.4. The joiner used 32 s of processor time: 8 on its loop, 10 on its appliers, and at least 5 in its compilers. So on three cores **its own work is the limit**, at about 11 s.
+
 ### Fifty million devices
 
 Three seats with `--memory 16g` held them in 13.7 GiB of tables, against a limit of 14.2. The largest process reached 15,411 MiB. A follower was killed under 20,000 transactions a second.
 It was ready 217 s after its start, where the aim is 40. No call failed, and `verify` found the nodes the same. That is one run, with a profiler attached, on eight crowded cores.
 
-Most of that time was the machine's. It gives free memory back to its host, and a plain program touched new huge pages there at 190 MB a second. The joiner's faults seem to have run one at a time, since mapping a chunk waits for them.
+On a quiet machine cfc82b9d took **33.1 s** under 60,000 a second, in one run, and the largest process reached 16,183 MiB.
+
+Most of the 217 s was the machine's. It gives free memory back to its host, and a plain program touched new huge pages there at 190 MB a second. The joiner's faults seem to have run one at a time, since mapping a chunk waits for them.
 The copy's own work was 41 s on the source's loop, 52 s on the joiner's two appliers together, and about 25 s on its loop. So with three seats **the source's one thread is the next limit**, and 38% of its time goes to loading rows ahead.
 Scanning on the source's idle helpers is the next step, and is not built. Copying the tables' memory as it lies would need a record of every store to it, and would copy damage along.
 
@@ -114,3 +143,27 @@ With ten million at 20,000 a second, on such cores again, they were back after 7
 We had expected the sweep of the dead brokers' leases to be the limit, but it was under 2% of the lock manager's profile, since a device that returns replaces its own rows.
 The index was the largest part. Its entries share a long prefix, so a search of an inner node compares whole separators, each a cache miss of its own (`TreeNode.settleChild`, 8%).
 Loading the tied separators of a whole batch together (e2b7c954) was tried, and taken out. An insert into such a tree took 1.19 to 1.72 µs with it, and 1.07 to 1.70 without, in three alternating runs of six million.
+
+### The second attempt at a lost zone
+
+On a quiet machine, with nine nodes of three cores, TLS and 60,000 a second, cfc82b9d had ten million devices back after 32.4 s and seen after 33.3 s, in one run.
+
+**The floor.** A third of the devices make 4.2 million calls, and the wave adds 1.4 million in the 23.5 s that the failover and the watches leave. That is 240,000 a second, or 12.5 µs of the lock manager's three cores for each. It managed 192,000.
+At its best rate with no index, about 450,000, they would be seen after 12 s.
+
+The lock manager is the bottleneck: it used 2.8 cores, a follower 1.3 to 1.4, and the driver 1.8. In a profile of its workers, searching the index ahead was 19%, more than half of it for tied separators, and changing the index 10%.
+
+The index's changes were timed on one thread that replaces rows in batches of 32, in a table of eight million rows (five million in the second figure) with 100,000 skewed values. All variants ran in turn in one process, on a crowded machine. Each figure is the median of 40 rounds.
+
+| Change, each on top of the last | µs for a delete and a put |
+| --- | --- |
+| None | 5.28, 4.95 |
+| All searches of a batch halve their tied separators in step (4519127b) | 4.14, 4.04 |
+| An entry that is leaving is found by its row's address, and the real write starts from the range that the prefetch had reached (6f0baad3) | 3.90, 3.89. In a third run it gained only 1% |
+| A node's later entries are loaded before the ties are counted (e5b630f2). Taken out | 3.94 at five million |
+| Instead, ties in a leaf are halved down to one row and not six. Not kept | 4.20 against 4.22, with a profiler attached |
+
+The first try had loaded only the first six tied separators, whereas a search begins in the middle. Its benchmark also had no skew, and so no long runs of ties.
+
+Each large lease that ended walked the whole heap by itself, with the workers stopped. With 250 brokers a lost zone would have cost 83 walks. Leases that end together now share one (`LeaseWalk`). In `LeaseRowIndexTest`, forty leases are emptied in 746 steps, and not 2,800.
+Listing rows still stops the workers for roughly a sixth of the time while a sweep lasts, by a profile on crowded cores. Slowing the sweep under overload was tried only by a switch, since rows of ended leases could then pile up.

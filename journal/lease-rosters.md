@@ -61,7 +61,7 @@ In one run each of `bench measure lease`, the rows were gone in 1.26 s against 1
 
 ## What is left
 
-- A lease that was once very large costs a whole walk when it ends, however few rows it keeps. Several such leases do not share one.
+- A lease that was once very large costs a whole walk when it ends, however few rows it keeps. Those that end together [share one](coming-back.md#the-second-attempt-at-a-lost-zone).
 - Each step of a walk shuts the gate.
 - A listed lease's other rows wait while one of its deletes waits for a lock.
 - The map from lease to list is on the heap, at about 40 B for each lease and thread that has written under it.
