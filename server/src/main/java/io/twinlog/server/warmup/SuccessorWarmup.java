@@ -1,10 +1,10 @@
 package io.twinlog.server.warmup;
 
-import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.node.Node;
 import io.twinlog.node.replica.EngineStatus;
 import io.twinlog.ports.Clock;
 import io.twinlog.ports.NodeLog;
+import io.twinlog.transactions.state.MemoryState;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;

@@ -43,7 +43,7 @@ public final class MirrorChecker {
     }
 
     private static boolean isBehind(LookUp lookUp, long count, long epoch) {
-        return lookUp.counter().table().isOnDisk() || lookUp.epoch() == epoch
+        return (lookUp.counter().table().isOnDisk() || lookUp.epoch() == epoch)
                 ? lookUp.count() < count
                 : lookUp.epoch() < epoch;
     }
