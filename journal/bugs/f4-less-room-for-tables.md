@@ -18,6 +18,9 @@
   | `1g` | 9,100 | 947 | 77 |
   | `2g` | 9,200 | 1,969 | 79 |
 
-- **Cost.** A node has less to spare, and an embedded application's heap counts against its container 32 MiB sooner. No run was made on 32 idle cores.
+  One node with TLS and 2.6 million devices also ran the wave flat out for 40 s, at 399,000 a second. It peaked at 1,735 MB, and had no full collection.
+  Its old generation did grow, by 0.75 MiB a second. In a second run a forced collection freed about 8 MiB after 25 s of load, probably the disk log's old entries. So a full collection should still come every four to ten minutes flat out.
+
+- **Cost.** The old generation is 224 MiB and not 256, so that comes about a seventh sooner. A node has less to spare, and an embedded application's heap counts against its container 32 MiB sooner. No run was made on 32 idle cores.
 - **Tried in vain.** Fewer compiler threads helped the median and not the worst run. The tables' own margins could give only 10 MiB. Two earlier attempts compared whole processes, whose peaks differ by 60 MiB from run to run. The JVM's own tracking of each part showed what had shrunk.
 - **Test.** `HardInputsTest.theDefaultMemoryHolds1250MebibytesOfTables`. `CrowdTest` checks the whole process, and `HeavyCrowdTest` now runs on a heap of 288 MiB.

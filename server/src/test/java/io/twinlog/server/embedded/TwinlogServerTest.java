@@ -196,7 +196,7 @@ class TwinlogServerTest {
                 "-XX:+UseG1GC -XX:+DisableExplicitGC"
             })
     void aHeapIsFoundNearlyFullBeforeItRunsOutAndNotForItsGarbage(String collector) throws Exception {
-        runInOwnJvm(FillingHeap.class, ("-Xms320m -Xmx320m " + collector).split(" "));
+        runInOwnJvm(FillingHeap.class, ("-Xms352m -Xmx352m " + collector).split(" "));
     }
 
     @Test
