@@ -25,8 +25,8 @@ Each verdict links to the entry that has the bottleneck and the attempts.
 | Time until its p99 is within 50 ms, from a cold start at 60,000 | 10 s | Not measured | 14 s, 12 s | 1e3ba068 | 2 | [Missed](blocking-code.md) |
 | The lock manager's garbage for a transaction | 50 B apart from TLS | *970 B* | 132, 120, 131 B with TLS | Near 47c70a30 | 3 | [Missed](entry-ring.md) |
 | Its full collections | None | Not measured | None | Near 47c70a30 | 3 | [Met](entry-ring.md) |
-| No other shape gets slower | None | | Seed 5517 takes 42% more CPU | Near 47c70a30 | 5, crowded | [Missed](call-path.md#the-path-is-bound-by-instructions) |
-| Room for tables in 2 GB | 1,250 MiB | 1,175 MiB | 1,175 MiB | cfc82b9d | | [Missed](bugs/f4-less-room-for-tables.md) |
+| No other shape gets slower | None | | Seed 5517 takes as much CPU as before. Five new seeds take 1.02 to 1.30 times as much, at 0.89 to 1.71 times the rate | 68934cda and later | 3 rounds; 1 each. Crowded | [Missed](other-shapes.md) |
+| Room for tables in 2 GB | 1,250 MiB | 1,175 MiB | 1,251 MiB. The process peaked at 1,969 MiB | 68934cda | 1, crowded | [Met](bugs/f4-less-room-for-tables.md) |
 | p99 at 60,000 a second in three zones, on separate machines | 20 ms, 2 ms apart | 47 ms | 25 and 28 ms, 3 to 4 ms apart | d741a283 | 2 | [Missed](three-zones.md) |
 
 ## Fleets
@@ -40,10 +40,10 @@ Each verdict links to the entry that has the bottleneck and the attempts.
 | No commit, when five of nine are killed for 2 s | 4 s | 7.0, 7.8, 7.4 s | 5.6 s | 4ba22eee | 1 | [Missed](coming-back.md#five-of-nine-are-killed) |
 | Every device is back, from that kill | 10 s | 27 to 28 s, for 98% | 16.5 s | 4ba22eee | 1 | [Missed](coming-back.md#five-of-nine-are-killed) |
 | The others' p99 in the worst of one credential's floods, on two cores | 50 ms | *0.2 to 2 s* | 68 ms in memory, 89 ms on disk | cfc82b9d | 1 | [Missed](fair-shares.md) in three floods of six |
-| Share of the peak that commits at ten times the capacity | 90% in every kind | *Some kinds collapse* | 88% for memory writes, 64% for cold reads | Before cfc82b9d | 1 each, crowded | [Missed](fair-shares.md#on-real-processes) |
+| Share of the peak that commits at ten times the capacity | 90% in every kind | *Some kinds collapse* | 88% for memory writes, 64% for cold reads. In the simulator, reads on any node keep 98% or more since b55e0343 | Before cfc82b9d | 1 each, crowded | [Missed](fair-shares.md#on-real-processes) |
 | Slowest call from 2 s after that | Normal | *10 s* | 15 ms | Before cfc82b9d | 1, crowded | [Met](fair-shares.md#on-real-processes) |
 | Calls that outlive their deadlines, and followers that drop out, under overload | None | *Deadlines pass* | Up to 25 ms late in the simulator. A follower with under two thirds of the others' speed falls behind | Before cfc82b9d | | [Missed](fair-shares.md#followers) |
-| A restarted node is ready, with ten million devices | 8 s | *About 20 s* | 10.5 s | 4ba22eee | 1 | [Missed](coming-back.md#ten-million-devices) |
+| A restarted node is ready, with ten million devices | 8 s | *About 20 s* | 10.5 s; 13.6 s on a host that stalled | 4ba22eee; near c3b32f8c | 1 each | [Missed](coming-back.md#ten-million-devices) |
 | The same with 50 million in 16 GB, on three seats | 40 s | Not measured | 33.1 s; at most 16,183 MiB | cfc82b9d | 1 | [Met](coming-back.md#fifty-million-devices) |
 | Loading disk tables on three seats, no TLS, MB a second | 70 | 29, 35, 36 | 35, 28 | cfc82b9d | 2 | [Missed](bulk-disk-work.md) |
 | Building an index there, thousands of rows a second | 300 | 50, 51, 49 | 220, 187 | cfc82b9d | 2 | [Missed](bulk-disk-work.md) |
