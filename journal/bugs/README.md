@@ -4,6 +4,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 
 | bug | state |
 | --- | --- |
+| [After a full heap, an embedded node never ended](a-full-heap-keeps-an-embedded-node-from-ending.md) | Open |
 | [A kick was forgotten while a broker was away](a-kick-is-forgotten-while-a-broker-is-away.md) | Fixed |
 | [A transaction waited for a locked row that it never asked for](reading-ahead-waits-for-a-lock.md) | Fixed |
 | [Busy workers starved the publishing of disk commits](busy-workers-starve-publishing.md) | Partly fixed |
