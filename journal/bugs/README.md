@@ -436,4 +436,5 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Two old disks left the disk log without a leader](two-old-disks-leave-the-disk-log-without-a-leader.md) | Fixed |
 | [Old disks outvoted the only disk with the commits of an era](old-disks-outvote-the-commits-of-an-era.md) | Fixed |
 | [`seats lost` emptied the memory tables of a majority that was up](seats-lost-empties-a-majority-that-is-up.md) | Fixed |
+| [A majority of undeclared copies overruled a restored disk that was newer](older-copies-overrule-a-restored-disk.md) | Fixed |
 | [A second wrong disk was given up before the first rebuilt seat was ready](a-rebuilt-seat-counts-before-it-votes.md) | Fixed |

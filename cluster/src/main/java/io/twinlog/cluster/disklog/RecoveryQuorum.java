@@ -49,6 +49,8 @@ final class RecoveryQuorum {
 
     private final Predicate<Peer> knowsOurBoot;
     private final List<String> declaredLost;
+    /** Whether an operator has declared any seat lost, even if that cannot be heeded yet. */
+    private final boolean hasDeclaration;
     /** The peers that have read their disks, and have answered since every process that we hear was started. */
     private final List<Peer> answering;
     /** The answering peers that hold a log of our cluster. */
@@ -72,6 +74,7 @@ final class RecoveryQuorum {
                                 .filter(Peer::inOurCluster)
                                 .flatMap(peer -> peer.report().diskTestimony().declaredLost().stream()))
                 .toList();
+        this.hasDeclaration = !declared.isEmpty();
         this.answering = fresh.stream()
                 .filter(peer -> peer.standing().diskPhase() != DiskPhase.OPENING)
                 .filter(peer -> !(stalled(peer) && declared.contains(peer.seat)))
@@ -274,7 +277,17 @@ final class RecoveryQuorum {
         return !sound.isEmpty()
                 && newest(sound)
                         .voters()
-                        .hasQuorum(sound.stream().map(Log::disk).toList()::contains);
+                        .hasQuorum(sound.stream().map(Log::disk).toList()::contains)
+                && !(hasDeclaration && mayLackWhatAnOldDiskHolds(newest(sound)));
+    }
+
+    /** Without the lost seats, a majority that nobody has confirmed may consist of still older copies. */
+    private boolean mayLackWhatAnOldDiskHolds(Log newestSound) {
+        return witnesses.stream().noneMatch(peer -> peer.report().vouching().confirmed())
+                && logs(trust -> trust == Trust.OLD).stream()
+                        .anyMatch(old -> old.last().compareTo(newestSound.last()) > 0
+                                && old.voters().equals(newestSound.voters())
+                                && old.voters().contains(old.disk()));
     }
 
     /** Whether there is a leader, with a majority of working disks that does not need ours. */

@@ -80,6 +80,30 @@ class RestartedDisksTest {
         assertThat(read(MEMORY)).isOne();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1,5", "2,5", "3,5", "4,5", "5,7", "6,7", "7,9", "8,9"})
+    void aDeclarationGoesOnFromARestoredDiskThatIsAheadOfAMajorityOfUndeclaredCopies(long seed, int seats) {
+        use(SimulatedCluster.start(seed, seats));
+        List<Runnable> copies = majority.stream().map(OldCopies::take).toList();
+        SimulatedNode newest = minority.getFirst();
+        List<SimulatedNode> lost = minority.subList(1, minority.size());
+        cluster.await(increment(cluster.connect(), "a", DISK));
+        // Time for every disk to flush the commit, but not to note that the others have.
+        cluster.runFor(SECOND / 10);
+        cluster.nodes().forEach(SimulatedNode::cutPower);
+        copies.forEach(Runnable::run);
+        majority.forEach(SimulatedNode::start);
+        OldCopies.startRestored(newest);
+        cluster.runFor(3 * SECOND);
+
+        assertThat(cluster.await(cluster.declareLost(seed % 2 == 0 ? newest : majority.getFirst(), lost))
+                        .done())
+                .isTrue();
+
+        assertThat(read(DISK)).isEqualTo(2);
+        cluster.awaitReady(cluster.nodesExcept(lost));
+    }
+
     @Test
     void theReturnOfTheLastSeatEndsTheWaitWithNoEra() {
         use(SimulatedCluster.start(1, 3, RestartedDisksTest::losingSilentSeats));
