@@ -56,3 +56,6 @@ In the second run of 9304, spinning was 3.6% of the node against 1.2%.
 
 Three seats ran nine shapes flat out, before the changes for latches. The machine's load was three times its cores.
 The workers and loops of all nodes took 0.90 to 1.06 times the CPU of 0.5.0 in the seven runs that gave a count. The rates were 0.71 to 1.20 times, with 9301, `ordered` and 9302 lowest.
+
+Five seats ran at 10,000 a second after those changes, once. All nodes took 90 µs against 94 for 9303. For 9302, the first after a cold start, they took 100 against 75, and reached only 8,000 a second against 9,800.
+Ten nodes were still compiling on eight cores, so that needs a quiet machine.
