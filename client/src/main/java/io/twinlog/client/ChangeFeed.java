@@ -2,6 +2,8 @@ package io.twinlog.client;
 
 import io.twinlog.client.internal.Timing;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.HistoryId;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.wire.Wire;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +23,8 @@ final class ChangeFeed implements Watch.Source {
     private final Consumer<Throwable> onRefused;
     private volatile long followingUntil;
     private volatile boolean awaitsListener;
+    private Schema begunUnder = Schema.EMPTY;
+    private Schema checkedUnder = Schema.EMPTY;
     private boolean stopped;
     private int failures;
 
@@ -64,6 +68,7 @@ final class ChangeFeed implements Watch.Source {
         }
         reader.through = now;
         return reader.readPage(now).thenApply(empty -> {
+            begunUnder = calls.core().catalog().newest();
             reader.noteNode(empty.seen());
             reader.through = after == null ? now : after;
             followingUntil = calls.timing().now() + LONGEST_SILENCE;
@@ -77,8 +82,29 @@ final class ChangeFeed implements Watch.Source {
             // A version below the reader's is of another history, and its page is a gap.
             whenDone(
                     new Reads(calls, false).versionAsync(),
-                    until -> goOn(!reader.through.equals(until), until, askedAt));
+                    until -> {
+checkNoneIsReplaced();
+goOn(!reader.through.equals(until), until, askedAt);
+});
         }
+    }
+
+    /** Nodes know of the drops in their own history, but not of the tables that went with another. */
+    private void checkNoneIsReplaced() {
+        Schema now = calls.core().catalog().newest();
+        if (now.equals(checkedUnder)) {
+            return;
+        }
+        checkedUnder = now;
+        for (String name : reader.tables) {
+            if (HistoryId.differ(madeIn(begunUnder, name), madeIn(now, name))) {
+                throw TwinlogException.of(ErrorCode.NO_SUCH_TABLE, "the table " + name + " was dropped");
+            }
+        }
+    }
+
+    private static long madeIn(Schema schema, String name) {
+        return schema.find(name).map(table -> schema.identities().of(table.id()).madeIn()).orElse(0L);
     }
 
     private void goOn(boolean hasMore, Version until, long askedAt) {

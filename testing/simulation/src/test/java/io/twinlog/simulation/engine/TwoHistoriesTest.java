@@ -159,6 +159,48 @@ class TwoHistoriesTest extends EngineScenario {
     }
 
     @Test
+    void norDoesAWatchOfTheChangeLog() {
+        createLate(db, 0);
+        await(db.watchAsync(List.of(DISK, "late"), null, this::hear));
+        cluster.runFor(SECOND);
+
+        bootFromSnapshot(other -> createLate(other, 9));
+        await(increment(cluster.connect(), "of another table", "late"));
+        cluster.runFor(SECOND);
+
+        assertThat(heard).containsExactly("Gap", "Ended");
+    }
+
+    @Test
+    void aWatchEndsIfTheEpochHasFallen() {
+        reset();
+        watch(DISK);
+        bootFromSnapshot(other -> await(increment(other, "b", DISK)));
+        assertThat(heard).containsExactly("Ended");
+    }
+
+    @Test
+    void oneOfTheChangeLogGetsAGapThenAndGoesOn() {
+        reset();
+        await(db.watchAsync(List.of(DISK), null, this::hear));
+        cluster.runFor(SECOND);
+        bootFromSnapshot(other -> await(increment(other, "b", DISK)));
+        cluster.await("a read of the lost epoch has timed out", () -> !heard.isEmpty());
+        await(increment(cluster.connect(), "c", DISK));
+        cluster.runFor(SECOND);
+        assertThat(heard).containsExactly("Gap", "c");
+    }
+
+    @Test
+    void aMirrorLosesTheRowsOfALongerHistory() {
+        many(30, _ -> await(increment(db, "lost", DISK)));
+        Mirror mirror = await(db.mirrorAsync(DISK, List.of()));
+        bootFromSnapshot(other -> await(increment(other, "b", DISK)));
+        assertThat(mirror.rows()).extracting(row -> row.getString("id")).containsExactlyInAnyOrder("a", "b");
+        assertThat(mirror.isFollowing()).isTrue();
+    }
+
+    @Test
     void aWatchOfAnOlderTableIsToldOfTheResetThoughTheEpochIsTheSame() {
         await(increment(db, "lost", DISK));
         watch(DISK);
