@@ -80,12 +80,10 @@ final class ChangeFeed implements Watch.Source {
         long askedAt = calls.timing().now();
         if (!stopped) {
             // A version below the reader's is of another history, and its page is a gap.
-            whenDone(
-                    new Reads(calls, false).versionAsync(),
-                    until -> {
-checkNoneIsReplaced();
-goOn(!reader.through.equals(until), until, askedAt);
-});
+            whenDone(new Reads(calls, false).versionAsync(), until -> {
+                checkNoneIsReplaced();
+                goOn(!reader.through.equals(until), until, askedAt);
+            });
         }
     }
 
@@ -104,7 +102,9 @@ goOn(!reader.through.equals(until), until, askedAt);
     }
 
     private static long madeIn(Schema schema, String name) {
-        return schema.find(name).map(table -> schema.identities().of(table.id()).madeIn()).orElse(0L);
+        return schema.find(name)
+                .map(table -> schema.identities().of(table.id()).madeIn())
+                .orElse(0L);
     }
 
     private void goOn(boolean hasMore, Version until, long askedAt) {

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Keeps a continuous backup up to date. Where the cluster's change log does not continue it, it takes a new full backup. */
 final class BackupFollower {
@@ -43,6 +44,8 @@ final class BackupFollower {
     private final Consumer<String> warnings;
     private long nextReportNanos = System.nanoTime();
     private int copiesSinceCurrent;
+    /** Commits are dated by the lock manager's clock, which this machine's may be ahead of. Zero until it has been read. */
+    private volatile LongSupplier lockManagerMillis = () -> 0;
 
     BackupFollower(Twinlog db, ChangeWriter writer, FullBackups fullBackups, Consumer<String> warnings) {
         this.db = db;
@@ -85,7 +88,7 @@ final class BackupFollower {
     /** Returns false if the backup cannot be continued. */
     private boolean catchUp() throws IOException, InterruptedException {
         long askedNanos = System.nanoTime();
-        long askedMillis = System.currentTimeMillis();
+        long askedMillis = lockManagerMillis.getAsLong();
         Version until = db.reads().version();
         for (boolean current = false; !current; ) {
             ChangePosition end = writer.end();
@@ -106,11 +109,19 @@ final class BackupFollower {
         if (askedNanos - nextReportNanos >= 0) {
             nextReportNanos = askedNanos + BETWEEN_REPORTS.toNanos();
             // If it is lost, the next one makes up for it.
-            var _ = new Operator(db).reportContinuousBackup(until, Duration.ofNanos(System.nanoTime() - askedNanos));
+            var _ = new Operator(db)
+                    .reportContinuousBackup(until, Duration.ofNanos(System.nanoTime() - askedNanos))
+                    .thenAccept(answer -> setClock(answer.wallMillis()));
         }
         Thread.sleep(
                 Math.max(0, PERIOD.minusNanos(System.nanoTime() - askedNanos).toMillis()));
         return true;
+    }
+
+    private void setClock(long wallMillis) {
+        long heardNanos = System.nanoTime();
+        lockManagerMillis = () ->
+                wallMillis + Duration.ofNanos(System.nanoTime() - heardNanos).toMillis();
     }
 
     private void startAgain() throws IOException, InterruptedException {

@@ -123,9 +123,9 @@ final class ChangeLogSlice {
     }
 
     /** For a slice of all tables. */
-    RedoPage forBackup(ChangeLog log) {
+    RedoPage forBackup(ChangeLog log, long expiryMillis) {
         if (rows.contains(Optional.<byte[]>empty())) {
-            return new RedoPage(true, through, log.head(), List.of());
+            return new RedoPage(true, through, log.head(), 0, List.of());
         }
         Iterator<Optional<byte[]>> stored = rows.iterator();
         List<RedoRecord> records = new ArrayList<>();
@@ -136,7 +136,7 @@ final class ChangeLogSlice {
                             _ -> newRows.add(TableWrites.newRowsOf(stored.next().orElseThrow())));
             records.add(new RedoRecord(commit, newRows));
         }
-        return new RedoPage(false, through, log.head(), records);
+        return new RedoPage(false, through, log.head(), expiryMillis, records);
     }
 
     /** @param schema has all of the slice's tables, and is no older than the disk's */

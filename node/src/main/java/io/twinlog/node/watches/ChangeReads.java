@@ -213,7 +213,8 @@ public final class ChangeReads {
             if (!withheld.isEmpty()) {
                 throw ErrorCode.UNAVAILABLE.failure(withheld);
             }
-            succeed(call, slice.forBackup(disk.changeLog()).encode());
+            long expiryMillis = memory.get().expiryClock().notedMillis();
+            succeed(call, slice.forBackup(disk.changeLog(), expiryMillis).encode());
             return;
         }
         byte[] prefix = Keys.encodePrefix(tablesOf(command).getFirst(), command.prefix());
@@ -243,7 +244,7 @@ public final class ChangeReads {
         succeed(
                 call,
                 command.isForBackup()
-                        ? new RedoPage(true, command.until(), log.head(), List.of()).encode()
+                        ? new RedoPage(true, command.until(), log.head(), 0, List.of()).encode()
                         : ChangePageCodec.encode(ChangePage.gapThrough(
                                 call.until,
                                 ChangeLogSlice.seenOf(

@@ -58,6 +58,9 @@ public final class AdminActions implements AdminHandler {
 
     public record Confirmed(boolean confirmed) {}
 
+    /** @param wallMillis by the lock manager's clock */
+    public record Reported(long wallMillis) {}
+
     public record Ordered(long epoch, String message) {}
 
     private final Node node;
@@ -82,7 +85,12 @@ public final class AdminActions implements AdminHandler {
         this.loop = loop;
         backups = tables == null
                 ? null
-                : new BackupSource(tables, node.cluster()::status, node.integrity()::diskDoubt, this::confirmDiskIndex);
+                : new BackupSource(
+                        tables,
+                        node.cluster()::status,
+                        node.integrity()::diskDoubt,
+                        this::confirmDiskIndex,
+                        () -> node.engine().memory().expiryClock().notedMillis());
     }
 
     private void confirmDiskIndex(LongConsumer done) {
@@ -144,7 +152,7 @@ public final class AdminActions implements AdminHandler {
                 if (!node.engine().reportBackup(readProgress(Json.parse(command.argument())))) {
                     throw ErrorCode.UNAVAILABLE.failure("this node is not the lock manager");
                 }
-                answer.accept(Records.json(new Confirmed(true)));
+                answer.accept(Records.json(new Reported(System.currentTimeMillis())));
             }
             case VERIFY -> node.integrity().verify(report -> answer.accept(Records.json(report)));
             case TRUST ->

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ public final class BackupSource implements AdminHandler {
     private final Supplier<ClusterStatus> status;
     private final Supplier<String> doubt;
     private final Consumer<LongConsumer> confirm;
+    private final LongSupplier expiryMillis;
     private @Nullable Backup backup;
     private @Nullable CompletionStage<String> watchedInterruption;
 
@@ -75,9 +77,15 @@ public final class BackupSource implements AdminHandler {
     /**
      * @param doubt says why this node's disk rows may be wrong; empty if nothing says so
      * @param confirm gives an index that covers every disk commit acknowledged so far, once a majority has confirmed that, or never
+     * @param expiryMillis gives a time that the clock by which rows expire has reached
      */
     BackupSource(
-            RocksStore tables, Supplier<ClusterStatus> status, Supplier<String> doubt, Consumer<LongConsumer> confirm) {
+            RocksStore tables,
+            Supplier<ClusterStatus> status,
+            Supplier<String> doubt,
+            Consumer<LongConsumer> confirm,
+            LongSupplier expiryMillis) {
+        this.expiryMillis = expiryMillis;
         this.doubt = doubt;
         this.confirm = confirm;
         this.tables = tables;
@@ -189,7 +197,7 @@ public final class BackupSource implements AdminHandler {
     }
 
     private void checkpoint(Backup begun) {
-        tables.checkpointForBackup(begun.ownerRedacts, made -> lend(made, begun), why -> {
+        tables.checkpointForBackup(begun.ownerRedacts, expiryMillis.getAsLong(), made -> lend(made, begun), why -> {
             onStoreDone(begun);
             if (begun.equals(backup)) {
                 end(why);

@@ -83,7 +83,7 @@ public final class Operator {
     }
 
     /** Tells the cluster that a full backup is whole, which began so long ago. */
-    public CompletableFuture<AdminActions.Confirmed> reportFullBackup(Duration age) {
+    public CompletableFuture<AdminActions.Reported> reportFullBackup(Duration age) {
         return report(Map.of("fullAgeMs", age.toMillis()));
     }
 
@@ -92,16 +92,16 @@ public final class Operator {
      *
      * @param age of what it holds; null if it is only beginning
      */
-    public CompletableFuture<AdminActions.Confirmed> reportContinuousBackup(Version through, @Nullable Duration age) {
+    public CompletableFuture<AdminActions.Reported> reportContinuousBackup(Version through, @Nullable Duration age) {
         return report(
                 age == null
                         ? Map.of("followed", through.toString())
                         : Map.of("followed", through.toString(), "continuousAgeMs", age.toMillis()));
     }
 
-    private CompletableFuture<AdminActions.Confirmed> report(Map<String, Object> report) {
+    private CompletableFuture<AdminActions.Reported> report(Map<String, Object> report) {
         return askLockManager(
-                AdminActions.REPORT_BACKUP, Json.text(Records.json(report)), AdminActions.Confirmed.class, status());
+                AdminActions.REPORT_BACKUP, Json.text(Records.json(report)), AdminActions.Reported.class, status());
     }
 
     /** Says that the wall clocks are right. Repeat it until the answer says that the disks have that. */

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * that is shorter has been cut.
  *
  * @param through the cluster made no other commit up to this version, which it had reached at {@code throughMillis}
+ * @param expiryMillis that moment or an earlier one, by the clock that expires rows
  * @param isContinued whether the next file goes on from its end
  */
 record ChangeFile(
@@ -42,6 +43,7 @@ record ChangeFile(
         long length,
         Version through,
         long throughMillis,
+        long expiryMillis,
         boolean isContinued) {
     /** It lies within one sector, which a disk writes whole or not at all. */
     static final int HEADER_BYTES = 256;
@@ -70,11 +72,19 @@ record ChangeFile(
         return files;
     }
 
+    ChangeFile continued() {
+        return new ChangeFile(path, clusterId, start, end, length, through, throughMillis, expiryMillis, true);
+    }
+
     ByteBuffer encodeHeader() {
         ByteSink out = new ByteSink(HEADER_BYTES).writeRaw(FIRST_LINE).writeLong(clusterId);
         through.write(end.write(start.write(out)).writeVarLong(length));
         byte[] header = Arrays.copyOf(
-                out.writeVarLong(throughMillis).writeBoolean(isContinued).toByteArray(), HEADER_BYTES);
+                out.writeVarLong(throughMillis)
+                        .writeVarLong(expiryMillis)
+                        .writeBoolean(isContinued)
+                        .toByteArray(),
+                HEADER_BYTES);
         return ByteBuffer.wrap(header).putInt(CHECKED_BYTES, LoggedCommit.checksum(header, 0, CHECKED_BYTES));
     }
 
@@ -98,6 +108,7 @@ record ChangeFile(
                 ChangePosition.read(in),
                 in.readVarLong(),
                 Version.read(in),
+                in.readVarLong(),
                 in.readVarLong(),
                 in.readBoolean());
     }

@@ -70,7 +70,7 @@ public final class ChangeWriter implements AutoCloseable {
     public void restartAt(ChangePosition start) throws IOException {
         Path path = ChangeFile.pathOf(folder, last == null ? 1 : last.number() + 1);
         ChangeFile next = new ChangeFile(
-                path, clusterId, start, start, ChangeFile.HEADER_BYTES, start.version(), start.timeMillis(), false);
+                path, clusterId, start, start, ChangeFile.HEADER_BYTES, start.version(), start.timeMillis(), 0, false);
         Path draft = Files.createTempFile(folder, path.getFileName() + ".", ".partial");
         write(draft, 0, next.encodeHeader());
         Folders.rename(draft, path);
@@ -80,7 +80,7 @@ public final class ChangeWriter implements AutoCloseable {
     /**
      * Takes a page that continues from the {@link #end}, and returns once that is durable.
      *
-     * @param throughMillis the page ends no earlier than the cluster's state at this time; zero if that is not known
+     * @param throughMillis the page ends no earlier than the cluster's state at this time of the lock manager's clock; zero if that is not known
      */
     public void append(RedoPage page, long throughMillis) throws IOException {
         ChangeFile file = Objects.requireNonNull(last);
@@ -96,13 +96,14 @@ public final class ChangeWriter implements AutoCloseable {
         }
         long length = file.length() + out.size();
         long millis = throughMillis != 0 ? throughMillis : Math.max(file.throughMillis(), end.timeMillis());
-        last = new ChangeFile(file.path(), clusterId, file.start(), end, length, page.through(), millis, false);
-        write(file.path(), 0, last.encodeHeader());
+        long expiryMillis = throughMillis != 0 ? page.expiryMillis() : 0;
+        ChangeFile grown = new ChangeFile(
+                file.path(), clusterId, file.start(), end, length, page.through(), millis, expiryMillis, false);
+        last = grown;
+        write(file.path(), 0, grown.encodeHeader());
         if (length >= fileBytes) {
             restartAt(end);
-            ChangeFile full =
-                    new ChangeFile(file.path(), clusterId, file.start(), end, length, page.through(), millis, true);
-            write(file.path(), 0, full.encodeHeader());
+            write(file.path(), 0, grown.continued().encodeHeader());
         }
     }
 

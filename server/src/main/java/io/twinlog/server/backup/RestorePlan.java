@@ -30,7 +30,7 @@ public final class RestorePlan implements RestoreSource {
     private ChangePosition reached;
     /** Those after the full backup's position. It has the first few itself. */
     private long commits;
-    /** The last time at which the tables are known to have been as the restore gives them. */
+    /** The last time at which the tables are known to have been as the restore gives them, by the clock that expires rows. */
     private long unchangedUntilMillis;
 
     private RestorePlan(Full full, List<ChangeFile> files, RestorePoint point) {
@@ -99,19 +99,22 @@ public final class RestorePlan implements RestoreSource {
         return full.path;
     }
 
-    /** A version between two commits has no time of its own, and counts as just before the second. */
+    /**
+     * A version between two commits has no time of its own, and counts as just before the second. Wall clocks may have jumped,
+     * so they only place a time between those two.
+     */
     @Override
     public long expiryMillis() {
-        return reached.version().equals(point.version())
-                ? reached.expiryMillis()
-                : reached.expiryMillisAt(Math.min(point.millis(), unchangedUntilMillis));
+        long quietMillis =
+                reached.version().equals(point.version()) ? 0 : unchangedUntilMillis - reached.expiryMillis();
+        return reached.expiryMillis() + Math.max(0, Math.min(quietMillis, point.millis() - reached.timeMillis()));
     }
 
     @Override
     public void forEachCommit(Visitor visitor) throws IOException {
         reached = full.position.settled();
         commits = 0;
-        unchangedUntilMillis = full.position.takenMillis();
+        unchangedUntilMillis = full.position.expiryMillis();
         int next = files.size() - 1;
         while (next > 0 && files.get(next).start().version().compareTo(full.version()) > 0) {
             next--;
@@ -153,8 +156,8 @@ public final class RestorePlan implements RestoreSource {
             while (!reached.version().equals(point.version())) {
                 RedoRecord record = reader.next();
                 unchangedUntilMillis = record == null
-                        ? file.throughMillis()
-                        : record.commit().position().timeMillis();
+                        ? file.expiryMillis()
+                        : record.commit().position().expiryMillis();
                 if (record == null) {
                     return true;
                 } else if (!point.includes(record.commit().position())) {

@@ -8,16 +8,16 @@ import io.twinlog.transactions.state.ChangePosition;
  * Where a full backup stands in its cluster's change log.
  *
  * @param unsettledCommits it also holds so many commits after that position, whose versions its node did not yet know
- * @param takenMillis by that node's wall clock
+ * @param expiryMillis when it was taken, by the clock that expires rows; zero if its node could not tell
  */
-public record BackupPosition(long clusterId, ChangePosition settled, int unsettledCommits, long takenMillis) {
+public record BackupPosition(long clusterId, ChangePosition settled, int unsettledCommits, long expiryMillis) {
     /** Its file in the checkpoint. The name sorts first, so that it is the backup's first part. */
     static final String FILE = "0-POSITION";
 
     byte[] encode() {
         return settled.write(new ByteSink().writeLong(clusterId))
                 .writeVarLong(unsettledCommits)
-                .writeVarLong(takenMillis)
+                .writeVarLong(expiryMillis)
                 .toByteArray();
     }
 

@@ -54,14 +54,11 @@ final class BackupTables {
     }
 
     /** Empty if the tables have no change log, or no longer have it. */
-    Optional<BackupPosition> position() throws IOException {
+    Optional<BackupPosition> position(long expiryMillis) throws IOException {
         Optional<byte[]> header = header();
         return state.changeLogHead()
                 .map(head -> new BackupPosition(
-                        header.map(RestoreMark::clusterIdIn).orElse(0L),
-                        head,
-                        state.unsettledCommits(),
-                        System.currentTimeMillis()));
+                        header.map(RestoreMark::clusterIdIn).orElse(0L), head, state.unsettledCommits(), expiryMillis));
     }
 
     private Optional<byte[]> header() throws IOException {

@@ -17,7 +17,7 @@ public interface RestoreSource {
     /** How far the clock by which rows expire had got at the restored point. Zero if only the tables can tell. */
     default long expiryMillis() throws IOException {
         return BackupFile.positionOf(fullBackup())
-                .map(position -> position.settled().expiryMillisAt(position.takenMillis()))
+                .map(BackupPosition::expiryMillis)
                 .orElse(0L);
     }
 }

@@ -188,18 +188,24 @@ final class StoreFolder {
         replaceWith(copy);
     }
 
+    /** Adds its {@link BackupPosition} to a checkpoint. Throws a {@link DamageException} if that cannot be read. */
+    void addPosition(Path checkpoint, long expiryMillis) throws IOException {
+        try (Database copy = openCopy(checkpoint)) {
+            Optional<BackupPosition> position =
+                    kind == StoreKind.TABLES ? new BackupTables(copy).position(expiryMillis) : Optional.empty();
+            if (position.isPresent()) {
+                Files.write(
+                        checkpoint.resolve(BackupPosition.FILE), position.get().encode());
+            }
+        }
+    }
+
     /**
      * Replaces a checkpoint with one that holds nothing of dropped tables and columns. No snapshot of the store can keep them
      * here. If that takes more room than is given, the checkpoint is only marked, and {@link BackupFile} does the work.
      */
     Path withoutDroppedRows(Path checkpoint, long room) throws IOException {
         try (Database copy = openCopy(checkpoint)) {
-            Optional<BackupPosition> position =
-                    kind == StoreKind.TABLES ? new BackupTables(copy).position() : Optional.empty();
-            if (position.isPresent()) {
-                Files.write(
-                        checkpoint.resolve(BackupPosition.FILE), position.get().encode());
-            }
             if (kind == StoreKind.TABLES && new BackupTables(copy).roomToRedact() > room) {
                 LOG.warn("This disk lacks the room to take dropped values out of a backup, so the command must");
                 Files.createFile(checkpoint.resolve(BackupFile.UNREDACTED));

@@ -183,7 +183,7 @@ class BackupSourceTest implements ClientConnection {
     }
 
     private BackupSource sourceOf(RocksStore tables) {
-        return new BackupSource(tables, this::status, () -> doubt, unconfirmed::add);
+        return new BackupSource(tables, this::status, () -> doubt, unconfirmed::add, () -> 0);
     }
 
     private Reply nextReply() throws InterruptedException {

@@ -53,6 +53,7 @@ class RestorePlanTest {
     private static final int COMMITS = 30;
     private static final int FILE_BYTES = 1000;
     private static final long EXPIRY_LEAD = 700_000;
+    private static final long DAY_MILLIS = 86_400_000;
 
     @TempDir
     Path folder;
@@ -135,7 +136,7 @@ class RestorePlanTest {
                     writer.restartAt(positions.getFirst());
                 }
                 ChangePosition head = positions.getLast();
-                RedoPage page = new RedoPage(false, head.version(), head, List.of(records.getLast()));
+                RedoPage page = new RedoPage(false, head.version(), head, 0, List.of(records.getLast()));
                 writer.append(RedoPage.decode(page.encode()), head.timeMillis());
             }
             // A crash in the middle of the next append.
@@ -219,6 +220,33 @@ class RestorePlanTest {
         assertThat(plan.expiryMillis()).isEqualTo(EXPIRY_LEAD + millis);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"1.19", "1970-01-01T12:00:00Z"})
+    void aWallClockThatJumpsDoesNotAgeThem(String point) throws IOException {
+        begin(1);
+        commit(1);
+        startMillis = DAY_MILLIS;
+        commit(2);
+        assertThat(expiryMillisAt(RestorePoint.parse(point))).isEqualTo(EXPIRY_LEAD + 2000);
+    }
+
+    @Test
+    void norDoesOneThatJumpsAfterTheLastCommit() throws IOException {
+        begin(1);
+        commit(1);
+        assertThat(expiryMillisAt(RestorePoint.LATEST)).isEqualTo(EXPIRY_LEAD + 3000);
+    }
+
+    /** The commits are saved in the third second, when the wall clock is days ahead. */
+    private long expiryMillisAt(RestorePoint point) throws IOException {
+        try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) {
+            writer.restartAt(positions.getFirst());
+            ChangePosition head = positions.getLast();
+            writer.append(new RedoPage(false, head.version(), head, EXPIRY_LEAD + 3000, records), 2 * DAY_MILLIS);
+        }
+        return RestorePlan.of(folder, List.of(fullAfter(0, 0)), point).expiryMillis();
+    }
+
     private byte[] damaged(byte[] sound) {
         int at = random.nextInt(sound.length);
         byte[] bytes = sound.clone();
@@ -285,8 +313,8 @@ class RestorePlanTest {
                 .isThrownBy(() -> new ChangeWriter(folder, 1))
                 .withMessageContaining("Use another folder");
 
-        RedoPage next = new RedoPage(false, positions.get(6).version(), positions.getLast(), records.subList(5, 6));
-        RedoPage idle = new RedoPage(false, new Version(9, 0), own, List.of());
+        RedoPage next = new RedoPage(false, positions.get(6).version(), positions.getLast(), 0, records.subList(5, 6));
+        RedoPage idle = new RedoPage(false, new Version(9, 0), own, 0, List.of());
         assertThat(List.of(next, idle)).allMatch(page -> page.continues(own) && !page.continues(forked));
     }
 
@@ -308,7 +336,7 @@ class RestorePlanTest {
         try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) {
             writer.restartAt(positions.get(5));
             ChangePosition head = positions.getLast();
-            writer.append(new RedoPage(false, head.version(), head, records.subList(5, 8)), head.timeMillis());
+            writer.append(new RedoPage(false, head.version(), head, 0, records.subList(5, 8)), head.timeMillis());
         }
 
         assertThat(restore(RestorePoint.LATEST, fulls)).isEqualTo(commits(5, 8));

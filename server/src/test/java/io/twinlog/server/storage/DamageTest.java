@@ -312,7 +312,7 @@ class DamageTest {
             for (long offset : new long[] {40, lastRecord + 5}) {
                 flip(manifest(), offset);
                 List<Object> outcomes = new ArrayList<>();
-                tables.store.checkpointForBackup(true, outcomes::add, outcomes::add);
+                tables.store.checkpointForBackup(true, 0, outcomes::add, outcomes::add);
                 tables.runUntil(() -> !outcomes.isEmpty());
                 assertThat(outcomes).singleElement().isInstanceOf(String.class);
                 flip(manifest(), offset);

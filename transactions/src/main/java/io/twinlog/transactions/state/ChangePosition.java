@@ -12,11 +12,6 @@ import io.twinlog.protocol.Version;
  * @param chain a checksum of every commit up to here, which tells apart histories that have the same versions
  */
 public record ChangePosition(Version version, long timeMillis, long expiryMillis, long chain) {
-    /** How far the {@link ExpiryClock} had got at a later time of the wall clock. */
-    public long expiryMillisAt(long wallMillis) {
-        return expiryMillis == 0 ? 0 : expiryMillis + Math.max(0, wallMillis - timeMillis);
-    }
-
     public ByteSink write(ByteSink out) {
         version.write(out);
         return out.writeVarLong(timeMillis).writeVarLong(expiryMillis).writeLong(chain);

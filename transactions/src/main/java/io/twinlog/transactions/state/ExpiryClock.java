@@ -114,6 +114,11 @@ public final class ExpiryClock {
         return running != null;
     }
 
+    /** A time that the cluster has reached, by the last note that this node has seen in this epoch. Zero if there is none. */
+    public long notedMillis() {
+        return sampledMillis;
+    }
+
     /** The time has run on steady clocks alone since this moment. */
     public long startMillis() {
         return startMillis;

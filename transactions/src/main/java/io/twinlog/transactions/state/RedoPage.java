@@ -11,8 +11,10 @@ import java.util.List;
  * @param isGap the log no longer has what was asked for
  * @param through no commit up to this version is still to come
  * @param head the end of the node's log
+ * @param expiryMillis the {@link ExpiryClock} had got at least this far when the page was read
  */
-public record RedoPage(boolean isGap, Version through, ChangePosition head, List<RedoRecord> records) {
+public record RedoPage(
+        boolean isGap, Version through, ChangePosition head, long expiryMillis, List<RedoRecord> records) {
     /** Whether it comes directly after the position, in the same history. */
     public boolean continues(ChangePosition start) {
         ChangePosition position = start;
@@ -33,11 +35,19 @@ public record RedoPage(boolean isGap, Version through, ChangePosition head, List
 
         ByteSink out = new ByteSink(rowBytes + rowBytes / 8).writeBoolean(isGap);
         through.write(out);
-        return head.write(out).writeList(records, RedoRecord::write).toByteArray();
+        return head.write(out)
+                .writeVarLong(expiryMillis)
+                .writeList(records, RedoRecord::write)
+                .toByteArray();
     }
 
     public static RedoPage decode(byte[] encoded) {
         ByteSource in = new ByteSource(encoded);
-        return new RedoPage(in.readBoolean(), Version.read(in), ChangePosition.read(in), in.readList(RedoRecord::read));
+        return new RedoPage(
+                in.readBoolean(),
+                Version.read(in),
+                ChangePosition.read(in),
+                in.readVarLong(),
+                in.readList(RedoRecord::read));
     }
 }
