@@ -15,6 +15,8 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [`backup --follow` kept a node's checkpoint for as long as it ran](follower-keeps-its-checkpoint.md) | Fixed |
 | [A new era forgot the ages of backups](an-era-forgets-the-ages-of-backups.md) | Fixed |
 | [The rows of a restored table lived too long](restored-rows-live-too-long.md) | Fixed |
+| [A wrong wall clock emptied a restored table](a-wrong-clock-empties-a-restored-table.md) | Fixed |
+| [A watch of several tables went on in another history's table](a-watch-of-several-tables-goes-on-in-another-history.md) | Fixed |
 | [A watch was not told that the disks had gone back](a-watch-misses-that-the-disks-went-back.md) | Fixed |
 | [A backup or a watch passed a writer's version without its commit](a-backup-passes-a-moved-commit.md) | Fixed |
 | [A backup's feature level had no checksum](a-backups-level-has-no-checksum.md) | Fixed |
