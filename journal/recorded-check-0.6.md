@@ -1,8 +1,9 @@
 # The recorded check of release 0.6.0
 
-Clients recorded what they sent and got back while nodes failed, and checkers compared that record with the promises. The recorders and checkers were written apart from the product, for release 0.5.0, and are not in this repository.
+Clients recorded what they sent and got back while nodes failed, and checkers compared that record with the promises. The first recorders and checkers were written apart from the product, for release 0.5.0, and are not in this repository.
 **They found no lost write and no wrong answer in 11 runs with 518 faults.** Their one objection was [a known exit code](#the-objection).
-[Two later runs](#the-check-of-4ba22eee), one with nine seats and TLS, come with the list of promises.
+[Two later runs](#the-check-of-4ba22eee) include one with nine seats and TLS.
+[The recorders in this repository](#the-recorders-in-this-repository) came last. **They found a kick that was undone**, which is fixed. The page ends with [each promise and its checker](#the-promises-and-their-checkers).
 
 ## Method
 
@@ -102,7 +103,7 @@ None of the wave's 509,747 transactions failed or was wrong, and the 6,030 recor
 The checker is older than the change log, and missed the change at the first version and its cause at the second. The record was then read by hand. Each of the five watches that covered the row gave the change once, with the right values, before the reset. None had passed 3.17467 without it.
 The manual [allows that move](../docs/guarantees.md#watches), and now also says that the writer may have been told the earlier version. The checker was not changed, and the run was not repeated.
 
-### The promises
+### What those two runs showed
 
 The first six are the brief's. [Guarantees](../docs/guarantees.md) has the full wording.
 
@@ -131,3 +132,55 @@ The first six are the brief's. [Guarantees](../docs/guarantees.md) has the full 
 | A continuous backup restores exactly the point that is asked for, or refuses | | Not checked |
 | A watch of several tables; a gap for every watch when seats differ | | Not checked |
 | Eras, forks, limits, embedding, import and export, upgrades and alerts | | Not checked |
+
+## The recorders in this repository
+
+The fault runner gained [six recorders](../docs/testing.md#recorded-features), whose checkers follow the manual. Their 27 tests plant flaws in small records.
+Watches, mirrors and backups are compared with counters, since a count alone shows a change that is missed or repeated. Client IDs fall idle after some seconds, or later traffic would mend a wrong connection before it is judged.
+
+All these runs had five seats, TLS and credentials, on eight shared cores of a machine at a load of 30 to 100. Those at 500 a second gave every JVM only the quick compiler.
+The wave had 300 disk transactions a second in the first three, and 20 or 50 afterwards. **None had the brief's size**, which is `./twinlog faults all --tls`.
+
+| seed | rate | scenarios | result |
+| --- | --- | --- | --- |
+| 168769927335304 | 3,000 | A failover and a reset | Failed. A resumed disk watch had a gap, and a watch of two tables [passed commits without giving them](bugs/a-backup-passes-a-moved-commit.md). The agents' objections were a mistake of the recorder, which forgot a password's first withdrawal |
+| 9844425366402 | 3,000 | A reset and two eras | Failed: 43,644 calls of the wave failed, those shown because too many waited for one lock. It ran out of time before the recorders were judged |
+| 41916952325266 | 500 | The same | Failed: the wave's median stayed near 10 s for two minutes. The recorders were not judged |
+| 209195770885085 | 500 | The same, and a seat replaced | Failed: three calls of the wave ended with `wrong_epoch` in the second era. The checker also wrongly objected to the second of the two gaps that an era gives |
+| 19625636097185 | 500 | Seven, with five resets | Passed |
+| 237221544787611 | 500 | Three of the network | **Failed: [a kicked device stayed](bugs/a-kick-is-forgotten-while-a-broker-is-away.md)** |
+| 163276314920848 | 500 | 18 of disks and seats, with six resets | Passed, with the fix |
+| 81936305185757 | 500 | A reset, and `clock-jumps` | Failed: the clocks left the dates of the runner's certificates. Those now cover every jump |
+| 217287353455588 | 500 | Six, with `clock-jumps` and five resets | Passed |
+| 245563618699089 | 500 | Seven of sick machines | Failed in `all-narrow`: with every link at 1 Mbit/s, no user could be written for two minutes. It was ended there |
+| 55875858004455 | 10,000 | `all-narrow`, `detour`, `new-addresses` | The first passed. In the second a lease of 3 s ended, and in the third a node took over 20 s to be ready. It was ended there |
+| 199218711721097 | 500 | `detour` three times, with `keys` alone | Passed |
+
+The slow failures were not traced. The second and third may be one hot disk row with slow commits, and the last a lack of CPU. `all-narrow` sizes its links by the wave alone, so at a low rate it leaves no room for the recorders.
+
+## The promises and their checkers
+
+The first six are the brief's. A checker is named by its line in the runner's result, and by its classes. The counts are of the two runs with several recorders that passed after the kick's fix: 163276314920848 and 217287353455588.
+
+| promise | checker | judged |
+| --- | --- | --- |
+| Acknowledged disk writes last | `history`: `Writes`, `Rows` | 35,981 transactions; no real power cut |
+| One serial order, in real time, across both kinds of table | `history`: `Orders`, `Cycles` | The same |
+| Memory tables are whole or empty, stale rows never return, and no reset lacks a cause | `history`: `Writes`, `Resets` | 11 resets, of five seats |
+| A call is applied whole or not at all, and at most once | `history`, `wave` | 3,586 refused and 53 in doubt |
+| In a failover at 60,000 a second, old locks never commit | The group `lock-manager`: `LockHolders` | 6 holders, **at 500 a second** |
+| Sustained churn stays within 2 GB a node, and does not pause disk commits | `churn` | **Not run** |
+| All seats hold the same rows | `verify` | 61,207 rows and index entries |
+| A lease never ends early, and takes only its own rows | `history`: `Leases` | Both runs |
+| A watch of one table or several gives each change once, in order and in whole transactions. A disk watch misses nothing at a reset | `watches`: `CounterChecker`; `history`: `Watches` | 310,209 changes. There were 37 gaps, each at an era or in a new watch from the last moment of an epoch |
+| A mirror never goes back, and knows its age | `mirrors`: `MirrorChecker` | 36,447 look-ups |
+| A keyed request runs at most once, and gets its first answer | `keys`: `KeyChecker` | 1,907 keys, in Java and not over HTTP |
+| A continuous backup restores exactly the version that is asked for, or refuses | `backups`: `CounterChecker` | 10 restores of one table; 6 refusals beside resets and eras; 26 restarts |
+| No wrong user gets in, no ID stays live twice, and no device is dropped without cause, though agents restart | `agents`: `ConnectionChecker` | 23,853 admissions and 23 restarts |
+| A kick, or a change of the user, closes the connection. A count equals the connections | The same, and `AgentRecorder` | 1,254 kicked and 2,234 closed for their users; not the limit of 2 s |
+| No session outlives a clean start, or is discarded without one | `agents`: `SessionChecker` | 9,346 attempts that met a stored session |
+| A credential has only its rights, and a revocation holds on every seat | `credentials`: `AccessChecker` | 4,806 calls served and 26,796 denied; 28 withdrawals |
+| Commits resume once a majority is up | The end of every scenario | 24 scenarios |
+
+No recorder in this repository judges rows that expire, changes of columns, topic permissions, refusals at a limit of connections, caps and equal shares, read replicas, HTTP, the Artemis plugin, forks, embedding, import and export, upgrades or alerts.
+Those rest on the project's tests, and some on the earlier runs above.
