@@ -9,6 +9,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteOrder;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,13 +22,18 @@ final class LinuxThreads implements ThreadTuner.Scheduler {
     private static final Path TASKS = Path.of("/proc/self/task");
     private static final int MASK_WORDS = 64;
     private static final int SCHED_BATCH = 3;
-    private static final int PRIO_PROCESS = 0;
+    private static final int ATTRIBUTES_BYTES = 48;
+    /** Most C libraries have no function for this system call. */
+    private static final int SCHED_SETATTR =
+            Map.of("amd64", 314, "aarch64", 274).getOrDefault(System.getProperty("os.arch"), -1);
 
-    /** Such a thread still gets a tenth of a busy core. */
-    private static final int NICENESS = 10;
+    /** Each turn on a busy core lasts a whole tick, often 4 ms. This allows four a second, where 10 would allow 25. */
+    private static final int NICENESS = 19;
+    /** From Linux 6.12, a thread that wakes may take the core from one that has run for this long. */
+    private static final long SLICE_NANOS = 100_000;
 
     private static final MethodHandle SYSTEM_CALL =
-            Linker.nativeLinker().downcallHandle(FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
+            Linker.nativeLinker().downcallHandle(FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG));
 
     @Override
     public Map<Integer, String> names() throws IOException {
@@ -71,19 +77,26 @@ final class LinuxThreads implements ThreadTuner.Scheduler {
     @Override
     public void lowerPriority(int thread) {
         try (Arena arena = Arena.ofConfined()) {
-            call(
-                    "sched_setscheduler",
-                    thread,
-                    SCHED_BATCH,
-                    arena.allocate(JAVA_INT).address());
-            call("setpriority", PRIO_PROCESS, thread, NICENESS);
+            // A struct sched_attr: its size, the policy, no flags, the niceness, no real-time priority, and the slice.
+            MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+            attributes
+                    .asByteBuffer()
+                    .order(ByteOrder.nativeOrder())
+                    .putInt(ATTRIBUTES_BYTES)
+                    .putInt(SCHED_BATCH)
+                    .putLong(0)
+                    .putInt(NICENESS)
+                    .putInt(0)
+                    .putLong(SLICE_NANOS);
+            call("syscall", SCHED_SETATTR, thread, attributes.address());
         }
     }
 
+    /** A fourth argument, if the function takes one, is zero. */
     private static void call(String name, int first, long second, long third) {
         try {
             var _ = (int) SYSTEM_CALL.invokeExact(
-                    Linker.nativeLinker().defaultLookup().findOrThrow(name), first, second, third);
+                    Linker.nativeLinker().defaultLookup().findOrThrow(name), first, second, third, 0L);
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call " + name, e);
         }

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -14,7 +16,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a heavily loaded node's calls from waiting for a core, on a machine so small that each core has a thread that runs calls.
  * While all of those are busy, each is pinned to a core, since the kernel often wakes two on the same one. Once they also keep up, the
- * compilers give way to them. That cannot be undone, so it waits until the node is warm. See journal/tail-latency.md.
+ * compilers give way to them. That cannot be undone, so if a compiler then starves, the calls leave it a core for one period.
+ * See journal/tail-latency.md and journal/after-loading.md.
  */
 final class ThreadTuner {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadTuner.class);
@@ -25,6 +28,8 @@ final class ThreadTuner {
 
     /** The threads keep up if they run, or wait to, for less than this share. */
     private static final double SATURATED = 0.93;
+    /** A compiler starves if it waits this many times as long as it runs. */
+    private static final int STARVED = 25;
 
     record Times(long runningNanos, long waitingNanos) {}
 
@@ -45,6 +50,7 @@ final class ThreadTuner {
     private final Scheduler scheduler;
     private final List<Integer> carriers = new ArrayList<>();
     private final Map<Integer, Times> lastTimes = new HashMap<>();
+    private final Set<Integer> loweredCompilers = new HashSet<>();
     private long lastNanos;
     private boolean pinned;
 
@@ -81,42 +87,67 @@ final class ThreadTuner {
         lastNanos = nowNanos;
     }
 
+    private Times sinceLastReview(int thread) throws IOException {
+        Times now = scheduler.times(thread);
+        Times before = lastTimes.getOrDefault(thread, now);
+        lastTimes.put(thread, now);
+        return new Times(now.runningNanos - before.runningNanos, now.waitingNanos - before.waitingNanos);
+    }
+
     private void measure(long elapsedNanos) throws IOException {
         boolean busy = true;
-        long awakeNanos = 0;
+        long runningNanos = 0;
+        long waitingNanos = 0;
         for (int thread : carriers) {
-            Times now = scheduler.times(thread);
-            Times before = lastTimes.getOrDefault(thread, now);
-            lastTimes.put(thread, now);
-            busy &= now.runningNanos - before.runningNanos > BUSY * elapsedNanos;
-            awakeNanos += now.runningNanos + now.waitingNanos - before.runningNanos - before.waitingNanos;
+            Times times = sinceLastReview(thread);
+            busy &= times.runningNanos > BUSY * elapsedNanos;
+            runningNanos += times.runningNanos;
+            waitingNanos += times.waitingNanos;
         }
-        if (busy || pinned) {
-            tune(busy, awakeNanos < SATURATED * elapsedNanos * carriers.size());
+        // Under a quota the process may use more cores than it has threads, and shares them with others.
+        boolean pins = busy && scheduler.cores().cardinality() == carriers.size();
+        if (pins || pinned) {
+            Map<Integer, String> names = scheduler.names();
+            double saturatedNanos = SATURATED * elapsedNanos * carriers.size();
+            boolean sparesACore = isACompilerStarving(names.keySet(), elapsedNanos) && runningNanos > saturatedNanos;
+            place(names.keySet(), !pins ? 0 : sparesACore ? carriers.size() - 1 : carriers.size());
+            if (pins && runningNanos + waitingNanos < saturatedNanos) {
+                names.forEach(this::lowerIfCompiler);
+            }
+            pinned = pins;
         }
     }
 
-    private void tune(boolean busy, boolean keepsUp) throws IOException {
-        BitSet all = scheduler.cores();
-        // Under a quota the process may use more cores than it has threads, and shares them with others.
-        boolean pins = busy && all.cardinality() == carriers.size();
-        if (!pins && !pinned) {
-            return;
+    private boolean isACompilerStarving(Set<Integer> live, long elapsedNanos) throws IOException {
+        loweredCompilers.retainAll(live);
+        lastTimes.keySet().retainAll(live);
+        boolean starving = false;
+        for (int thread : loweredCompilers) {
+            Times times = sinceLastReview(thread);
+            starving |= times.waitingNanos > Math.max(BUSY * elapsedNanos, STARVED * (double) times.runningNanos);
         }
-        int[] cores = all.stream().toArray();
-        scheduler.names().forEach((thread, name) -> {
-            if (pins && carriers.contains(thread)) {
+        return starving;
+    }
+
+    /** @param pinnedCores how many the carriers are dealt to; with none, they may use any */
+    private void place(Set<Integer> threads, int pinnedCores) {
+        BitSet all = scheduler.cores();
+        int[] cores = all.stream().limit(pinnedCores).toArray();
+        for (int thread : threads) {
+            if (cores.length > 0 && carriers.contains(thread)) {
                 BitSet own = new BitSet();
-                own.set(cores[carriers.indexOf(thread)]);
+                own.set(cores[Math.min(carriers.indexOf(thread), cores.length - 1)]);
                 scheduler.confine(thread, own);
             } else {
                 // A thread that a pinned one has started is pinned too.
                 scheduler.confine(thread, all);
             }
-            if (pins && keepsUp && (name.startsWith("C1 Compiler") || name.startsWith("C2 Compiler"))) {
-                scheduler.lowerPriority(thread);
-            }
-        });
-        pinned = pins;
+        }
+    }
+
+    private void lowerIfCompiler(int thread, String name) {
+        if ((name.startsWith("C1 Compiler") || name.startsWith("C2 Compiler")) && loweredCompilers.add(thread)) {
+            scheduler.lowerPriority(thread);
+        }
     }
 }

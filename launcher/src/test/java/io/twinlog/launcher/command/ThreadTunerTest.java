@@ -67,6 +67,23 @@ class ThreadTunerTest implements ThreadTuner.Scheduler {
     }
 
     @Test
+    void aCompilerThatTheCallsStarveIsLeftACoreForOnePeriod() {
+        run(5, 70, 70, 70);
+        run(5, 70, 70, 70);
+        times.put(COMPILER, new Times(5, 95));
+        run(5, 95, 95, 95);
+        assertThat(confined).containsEntry(3, "{5}");
+
+        times.put(COMPILER, new Times(7, 193));
+        run(1, 99, 99, 99);
+        assertThat(confined).isEqualTo(Map.of(1, "{3}", 2, "{4}", 3, "{4}", COMPILER, ALL, 5, ALL));
+
+        times.put(COMPILER, new Times(9, 291));
+        run(33, 99, 50, 50);
+        assertThat(confined).containsEntry(3, "{5}");
+    }
+
+    @Test
     void nothingChangesIfTheProcessMayUseMoreCores() {
         cores.set(0, 16);
         run(0, 70, 70, 70);
@@ -88,7 +105,7 @@ class ThreadTunerTest implements ThreadTuner.Scheduler {
             assertThat(linux.names()).containsEntry(thread, "trial");
             assertThat(Files.readAllLines(self.resolve("status"))).contains("Cpus_allowed_list:\t" + core);
             String niceness = Files.readString(self.resolve("stat")).split(" ", -1)[18];
-            return assertThat(Integer.parseInt(niceness)).isGreaterThanOrEqualTo(10);
+            return assertThat(Integer.parseInt(niceness)).isEqualTo(19);
         });
         Thread.ofPlatform().name("trial").start(trial);
         trial.get();
