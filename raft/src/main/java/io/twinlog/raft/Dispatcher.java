@@ -31,7 +31,7 @@ final class Dispatcher {
         this.host = host;
         this.tuning = tuning;
         this.feeds = feeds;
-        this.routes = new Routes(self, host, tuning, feeds);
+        this.routes = new Routes(self, host, feeds);
         this.dispatchedIndex = log.lastIndex();
     }
 

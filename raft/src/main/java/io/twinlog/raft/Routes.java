@@ -33,34 +33,24 @@ final class Routes {
     /** On full links every relay is waited for now and then. Charging that in full would make their turns uneven. */
     private static final int WAITING_DISCOUNT = 8;
 
-    private static final int TURNS_MISSED_WHEN_LATE = 8;
-    private static final int MOST_TURNS_MISSED = 64;
-
     private final Member leader;
     private final RaftHost host;
-    private final Tuning tuning;
     private final Collection<FollowerPipeline> feeds;
     private final ArrayDeque<Turn> uncommitted = new ArrayDeque<>();
 
     /** A follower that has had no turns for a while starts from here, or it would have all of the next. */
     private long leastCharge;
 
-    Routes(Member leader, RaftHost host, Tuning tuning, Collection<FollowerPipeline> feeds) {
+    Routes(Member leader, RaftHost host, Collection<FollowerPipeline> feeds) {
         this.leader = leader;
         this.host = host;
-        this.tuning = tuning;
         this.feeds = feeds;
     }
 
     /** Plans the way of one append, which enters each rack once. Returns the followers that the leader itself sends to. */
     List<Stop> plan(List<FollowerPipeline> targets, List<Entry> entries, long patience, long now) {
         long bytes = Entry.sizeInBytes(entries);
-        long usualWait = medianWait(targets, now);
-        long longestWait = usualWait + patience;
-        // Where entries queue, it is relaying that makes a follower late, and the links are best used in even turns.
-        if (host.flow().commitNanos() < tuning.relayPatienceNanos()) {
-            chargeLate(targets, usualWait + patience / 2, bytes, now);
-        }
+        long longestWait = medianWait(targets, now) + patience;
         Predicate<FollowerPipeline> fit =
                 relay -> relay.waitNanos(now) <= longestWait && servesMost(relay, targets, now);
         String ownRack = host.rackOf(leader);
@@ -76,15 +66,6 @@ final class Routes {
         List<Stop> first = join(near, join(entrances, List.of(), fit, bytes, now), fit, bytes, now);
         uncommitted.add(new Turn(first.getFirst().feed, entries.getLast().index(), bytes));
         return first;
-    }
-
-    /** A follower that is often late for entries would be as late to pass them on, and every commit would wait for it. */
-    private void chargeLate(List<FollowerPipeline> targets, long lateNanos, long bytes, long now) {
-        for (FollowerPipeline feed : targets) {
-            if (feed.waitNanos(now) > lateNanos && feed.charge < leastCharge + MOST_TURNS_MISSED * bytes) {
-                feed.charge += TURNS_MISSED_WHEN_LATE * bytes;
-            }
-        }
     }
 
     /** Appends that are committed together were all waiting for the first. */

@@ -160,24 +160,6 @@ class DeliveryTest {
         assertThat(copies(4000, link -> link.from().equals(leader.id))).isLessThan(1.5);
     }
 
-    @Test
-    void aFollowerThatIsOftenALittleLateRelaysNothingUntilItRecovers() {
-        start(ROTATING);
-        TestMember busy = followers().getFirst();
-        for (int round = 0; round < 40; round++) {
-            group.intakes.put(busy.id, ENTRY_BYTES / 4L);
-            load(1);
-            group.intakes.clear();
-            load(19);
-        }
-        assertThat(copies(800, link -> link.from().equals(busy.id))).isLessThan(0.05);
-
-        load(800);
-        group.entryBytes.clear();
-        load(400);
-        assertThat(copies(400, link -> link.from().equals(busy.id))).isEqualTo(7 / 8.0);
-    }
-
     private void start(Flow flow) {
         group.flow = flow;
         group.run(2000 * MS);

@@ -32,8 +32,8 @@ final class LinuxThreads implements ThreadTuner.Scheduler {
     /** From Linux 6.12, a thread that wakes may take the core from one that has run for this long. */
     private static final long SLICE_NANOS = 100_000;
 
-    private static final MethodHandle SYSTEM_CALL =
-            Linker.nativeLinker().downcallHandle(FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+    private static final MethodHandle SYSTEM_CALL = Linker.nativeLinker()
+            .downcallHandle(FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG));
 
     @Override
     public Map<Integer, String> names() throws IOException {
