@@ -33,6 +33,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [Beats, and three workers on small machines](beats.md)
 - [A thread for each core](thread-per-core.md)
 - [The slowest 1% on three cores](tail-latency.md)
+- [The first half minute after loading](after-loading.md)
 - [A client that cannot reach the lock manager](detours.md)
 
 ## Running transactions

@@ -5,7 +5,7 @@ They ran at about 400,000 a second flat out, but three searches for the highest 
 
 ## Result
 
-**The search ends at 306,000 to 339,000, which misses the aim of 400,000. 300,000 a second held for five minutes.**
+**The search ends at 306,000 to 339,000, which misses the aim of 400,000. 300,000 a second held for five minutes.** [The next entry](after-loading.md) goes on from there.
 These searches took turns on one machine of 32 cores, with no failed call and no wrong answer. Each build ran its own load driver, so the driver's gain is not separated.
 
 | three searches each | f52f015e | f7ab8be1 |
