@@ -38,7 +38,7 @@ This is one on a quiet host, before the change. Shares are in percent of a core.
 2. **The compilers then take a tenth of a core for half a minute.** Without the 300 disk commits a second they took 2 to 6%, and 0 to 0.8% of calls were slow. Code that runs so seldom needs 17 s to reach the optimising compiler's threshold.
 3. **Each turn of a compiler stops the log for a whole tick.** A thread that loses its core in the middle of a batch holds up all later positions.
    Beside a busy loop, on Linux 7.3 at 250 Hz, a thread at nice 10 got 25 turns of 4 ms a second, and one at nice 19 got four. Asking for a slice of 0.1 ms did not shorten them.
-4. **The two heirs warm up until about 10 s after loading.** In seconds 4 to 6, four runs with the warm-up made 419,000 to 540,000 a second. Three without it made 499,000 to 553,000, two of them with other flags. So it costs little.
+4. **The two heirs warm up until about 10 s after loading.** In seconds 4 to 6, five runs with the warm-up made 374,000 to 540,000 a second. Six without it made 447,000 to 646,000, five of them with other changes too. So it may cost a tenth.
 
 ## The change
 
@@ -75,7 +75,7 @@ None of the following was kept. Most had one run, and runs of one build differ b
 
 ## What is left
 
-**Cost.** At 420,000 a second the lock manager spends 6.1 to 6.6 µs on a transaction, and warm and flat out 4.3 to 5.6. The roofline is 3.5.
+**Cost.** At 420,000 a second the lock manager spends 6.1 to 6.8 µs on a transaction, and warm and flat out 4.3 to 5.6. The roofline is 3.5.
 Warm clusters on a quiet host made 523,000 to 678,000 a second, over 2 s at a time. This profile is of three nodes with TLS, flat out on crowded cores, 30 s after loading:
 
 | part of the lock manager | samples |
