@@ -202,4 +202,23 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     await startCleanElsewhere("restored");
     assert.equal(await resumes(home, "restored"), false);
   });
+
+  test("but not the next session, if a restore brings its mark back", async () => {
+    await site.startAgent("marked");
+    const home = await startBroker("marked", new Store());
+    for (const clientId of ["again", "renewed"]) {
+      await resumes(home, clientId);
+      await startCleanElsewhere(clientId);
+    }
+    await site.twinlog("backup --to marks");
+    assert.deepEqual([await resumes(home, "again"), await resumes(home, "renewed")], [false, false]);
+    await (await site.connectPatiently(home.port, "sender")).publishAsync("renewed", "kept", { qos: 2 });
+    await site.restore("marks");
+
+    const device = await site.connectPatiently(home.port, "renewed", { clean: false });
+    assert.equal(device.hadSession, true);
+    await until(() => device.received.includes("renewed kept"));
+    await startCleanElsewhere("again");
+    assert.equal(await resumes(home, "again"), false);
+  });
 });

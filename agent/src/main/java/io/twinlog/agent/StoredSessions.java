@@ -25,7 +25,7 @@ final class StoredSessions implements AutoCloseable {
     StoredSessions(SessionAudit audit, Consumer<String> ask) {
         this.audit = audit;
         this.ask = ask;
-        this.audits = Thread.ofVirtual().unstarted(() -> SessionAudit.repeat(() -> audit.forgetEnded(this::isStored)));
+        this.audits = Thread.ofVirtual().unstarted(() -> audit.repeat(() -> audit.forgetEnded(this::isStored)));
     }
 
     /** Pages are listed in their order. It gives whether the list is now complete. */

@@ -15,7 +15,7 @@ record SessionAuditor(ActiveMQServer server, SessionAudit audit, LocalIds ids) i
     /** Until it is interrupted. */
     @Override
     public void run() {
-        SessionAudit.repeat(this::auditOnce);
+        audit.repeat(this::auditOnce);
     }
 
     long auditOnce() throws InterruptedException {

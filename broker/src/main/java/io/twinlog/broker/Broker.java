@@ -274,7 +274,7 @@ public final class Broker implements AutoCloseable {
                         .thenApply(open -> new Attachment(
                                 open,
                                 new ConnectionCounts(client, open, tables, this::makeTablesAgain),
-                                new Sessions(open, tables),
+                                new Sessions(open, tables, client.clusterId()),
                                 watching)));
         var unused = attachment
                 .thenCompose(opened -> {

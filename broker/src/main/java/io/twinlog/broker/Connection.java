@@ -159,7 +159,8 @@ public final class Connection {
                         .thenCompose(placed -> Objects.requireNonNull(arrival))
                         .thenCompose(this::askForId)
                         .thenAccept(admitted -> {
-                            sessions = Sessions.holdersIn(admitted.result()).withAll(sessions.current());
+                            sessions =
+                                    open.sessions().holdersIn(admitted.result()).withAll(sessions.current());
                             arrival = null;
                             displacedOn = admitted.displaced()
                                     .map(owner -> owner.broker().intern())

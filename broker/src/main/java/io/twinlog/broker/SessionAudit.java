@@ -19,11 +19,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -54,6 +57,8 @@ public final class SessionAudit {
     private final String table;
     private final Set<String> forgetting = ConcurrentHashMap.newKeySet();
     private boolean lastRunFinished;
+    /** The ID of the cluster in which {@link #run} last finished, or zero. */
+    private volatile long listedIn;
 
     SessionAudit(Broker broker, String tables) {
         this.broker = broker;
@@ -64,15 +69,16 @@ public final class SessionAudit {
         return forgetting.contains(clientId);
     }
 
-    /** Runs a pass at once, and then again and again, until the thread is interrupted. */
-    public static void repeat(Pass pass) {
+    /** Runs a pass whenever the broker has joined a cluster, and now and then, until the thread is interrupted. */
+    public void repeat(Pass pass) {
         try {
             for (long rest = 0, afterFailure = PAUSE_MILLIS; ; ) {
-                Thread.sleep(ThreadLocalRandom.current().nextLong(rest, 2 * rest + 1));
+                CompletableFuture<Attachment> attachment = broker.attachment();
                 try {
+                    attachment.get();
                     rest = Math.max(SHORTEST_REST_MILLIS, REST_MILLIS_PER_ROW * pass.run());
                     afterFailure = rest;
-                } catch (RuntimeException failure) {
+                } catch (ExecutionException | RuntimeException failure) {
                     rest = afterFailure;
                     if (rest < SHORTEST_REST_MILLIS) {
                         afterFailure = 2 * rest;
@@ -83,10 +89,21 @@ public final class SessionAudit {
                                         failure.toString());
                     }
                 }
+                if (isReplacedWithin(attachment, ThreadLocalRandom.current().nextLong(rest, 2 * rest))) {
+                    afterFailure = PAUSE_MILLIS;
+                }
             }
         } catch (InterruptedException brokerHasStopped) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private boolean isReplacedWithin(CompletableFuture<Attachment> attachment, long millis)
+            throws InterruptedException {
+        for (long left = millis; left > 0 && attachment.equals(broker.attachment()); left -= PAUSE_MILLIS) {
+            Thread.sleep(Math.min(left, PAUSE_MILLIS));
+        }
+        return !attachment.equals(broker.attachment());
     }
 
     /**
@@ -117,15 +134,13 @@ public final class SessionAudit {
     public long run(Set<String> lasting, Predicate<String> isPresent) throws InterruptedException {
         Set<String> unlisted = new HashSet<>(lasting);
         // The scan may take minutes, and clean starts must not pass a broker that has just joined by.
-        if (lasting.size() > BATCH_ROWS
-                && lasting.stream()
-                                .filter(Rows::fitsAKey)
-                                .limit(BATCH_ROWS)
-                                .filter(this::isListed)
-                                .count()
-                        < BATCH_ROWS / 2) {
+        if (lasting.size() <= BATCH_ROWS) {
+            list(List.copyOf(lasting), true);
+        } else if (!seemListed(lasting)
+                || (listedIn != 0 && listedIn != broker.db().clusterId())) {
             list(List.of(), false);
         }
+        long clusterId = broker.db().clusterId();
         long rows = forget(
                 (clientId, holders) -> {
                     if (holders.has(broker.name())) {
@@ -135,7 +150,13 @@ public final class SessionAudit {
                 },
                 isPresent);
         list(List.copyOf(unlisted), true);
+        listedIn = clusterId;
         return rows;
+    }
+
+    private boolean seemListed(Set<String> clientIds) {
+        Stream<String> sample = clientIds.stream().filter(Rows::fitsAKey).limit(BATCH_ROWS);
+        return sample.filter(this::isListed).count() >= BATCH_ROWS / 2;
     }
 
     private boolean isListed(String clientId) {
@@ -163,7 +184,7 @@ public final class SessionAudit {
             List<String> gone = new ArrayList<>();
             for (Row row : page.rows()) {
                 String clientId = row.getString("client");
-                if (!clientId.equals(ANY_CLIENT) && isCandidate.test(clientId, Sessions.holdersIn(row))) {
+                if (!clientId.equals(ANY_CLIENT) && isCandidate.test(clientId, holdersIn(row))) {
                     gone.add(clientId);
                 }
             }
@@ -196,13 +217,18 @@ public final class SessionAudit {
     }
 
     private boolean lists(Row row) {
-        return Sessions.holdersIn(row).has(broker.name());
+        return holdersIn(row).has(broker.name());
     }
 
-    private static Columns rowOf(String clientId, Holders holders) {
+    private Holders holdersIn(Row row) {
+        return Sessions.holdersIn(row, broker.db().clusterId());
+    }
+
+    private Columns rowOf(String clientId, Holders holders) {
         return with("client", clientId)
                 .and("current", String.join(",", holders.current()))
-                .and("stale", String.join(",", holders.stale()));
+                .and("stale", String.join(",", holders.stale()))
+                .and("cluster", broker.db().clusterId());
     }
 
     private static void inBatches(List<String> clientIds, Consumer<List<String>> action) {
@@ -223,7 +249,7 @@ public final class SessionAudit {
     private void correct(Transaction transaction, String clientId, Predicate<String> isPresent) {
         Holders listed = transaction
                 .get(table, with("client", clientId))
-                .map(Sessions::holdersIn)
+                .map(this::holdersIn)
                 .orElse(Holders.NONE);
         Holders next = isPresent.test(clientId) ? listed.with(broker.name()) : listed.without(broker.name());
         if (next.equals(listed)) {

@@ -2,6 +2,7 @@ package io.twinlog.broker;
 
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.protocol.ColumnType.STRING;
 
 import io.twinlog.client.Arguments;
@@ -98,14 +99,17 @@ final class Sessions {
 
     private final Operation put;
     private final Operation delete;
+    private final long clusterId;
 
-    Sessions(Registry registry, String tables) {
+    Sessions(Registry registry, String tables, long clusterId) {
+        this.clusterId = clusterId;
         String table = definition(tables).name();
         put = registry.prepare((steps, claim) -> steps.put(
                         table,
                         with("client", claim.clientId())
                                 .and("current", claim.arg(0))
                                 .and("stale", claim.arg(1))
+                                .and("cluster", claim.arg(2))
                                 .and("writer", claim.connection()))
                 .quiet());
         delete = registry.prepare((steps, claim) ->
@@ -117,6 +121,7 @@ final class Sessions {
                 .key("client", STRING)
                 .column("current", STRING)
                 .column("stale", STRING)
+                .column("cluster", INT64)
                 // It makes each owner's write a change of the row.
                 .column("writer", STRING)
                 .build();
@@ -127,20 +132,27 @@ final class Sessions {
         return (steps, claim) -> steps.get(definition(tables).name(), with("client", claim.clientId()));
     }
 
-    static Holders holdersIn(Result admission) {
+    Holders holdersIn(Result admission) {
         return admission.steps().get(0) instanceof StepResult.OneRow found && found.row() != null
-                ? holdersIn(admission.toRow(found.tableId(), found.row()))
+                ? holdersIn(admission.toRow(found.tableId(), found.row()), clusterId)
                 : Holders.NONE;
     }
 
-    static Holders holdersIn(Row row) {
-        return new Holders(
-                Set.copyOf(Rows.items(Rows.text(row, "current"))), Set.copyOf(Rows.items(Rows.text(row, "stale"))));
+    /** A restored row ends no session: its brokers may have discarded theirs after the backup, and stored new ones. */
+    static Holders holdersIn(Row row, long clusterId) {
+        Set<String> current = Set.copyOf(Rows.items(Rows.text(row, "current")));
+        Set<String> stale = Set.copyOf(Rows.items(Rows.text(row, "stale")));
+        return stale.isEmpty() || (Rows.has(row, "cluster") && row.getLong("cluster") == clusterId)
+                ? new Holders(current, stale)
+                : new Holders(current, Set.of()).withAll(stale);
     }
 
     CompletableFuture<Result> write(Registration owner, Holders holders) {
         return holders.equals(Holders.NONE)
                 ? owner.runAsync(delete, Arguments.none())
-                : owner.runAsync(put, Arguments.of(String.join(",", holders.current), String.join(",", holders.stale)));
+                : owner.runAsync(
+                        put,
+                        Arguments.of(String.join(",", holders.current), String.join(",", holders.stale))
+                                .add(clusterId));
     }
 }

@@ -44,7 +44,10 @@ final class UnlistedSessions {
         long number = reads.incrementAndGet();
         return db.reads()
                 .getAsync(table, with("client", ANY_CLIENT))
-                .thenAccept(row -> note(number, row.map(Sessions::holdersIn).orElse(Holders.NONE)));
+                .thenAccept(row -> note(
+                        number,
+                        row.map(found -> Sessions.holdersIn(found, db.clusterId()))
+                                .orElse(Holders.NONE)));
     }
 
     private synchronized void note(long read, Holders found) {

@@ -78,6 +78,10 @@ class BrokerTest {
     @BeforeEach
     void makeTables(TestInfo test) {
         tables = test.getTestMethod().orElseThrow().getName();
+        makeTables();
+    }
+
+    private void makeTables() {
         devices = new Devices(db, tables);
         policies = new Policies(tables, warning -> {});
         BrokerTables.create(db, tables).join();
@@ -379,17 +383,57 @@ class BrokerTest {
         assertThat(findsAStaleSession(home, false, true)).isTrue();
     }
 
-    @Test
-    void aCleanStartDuringTheFirstAuditEndsAnOlderSession() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void aCleanStartDuringTheFirstAuditEndsAnOlderSession(int others) throws Exception {
         Broker home = broker("home");
+        home.sessionAudit().run(Set.of(), clientId -> false);
         home.sessionAudit().list(List.of("expired"), true);
         Set<String> older = new HashSet<>(Set.of("pump"));
-        IntStream.range(0, 100).forEach(number -> older.add("valve" + number));
+        IntStream.range(0, others).forEach(number -> older.add("valve" + number));
 
-        home.sessionAudit().run(older, clientId -> findsAStaleSession(broker("other"), true, false));
+        auditDuringACleanStart(home, older);
 
         assertThat(findsAStaleSession(home, false, true)).isTrue();
         assertThat(db.get(tables + "_sessions", with("client", ""))).isEmpty();
+    }
+
+    @Test
+    void aCleanStartDuringTheFirstAuditOfARestoredTableEndsASessionThatItLacks() throws Exception {
+        Broker home = broker("home");
+        List<String> restored =
+                IntStream.range(0, 100).mapToObj(number -> "valve" + number).toList();
+        Set<String> lasting = new HashSet<>(restored);
+        lasting.add("pump");
+        home.sessionAudit().run(lasting, clientId -> true);
+
+        replaceTheClusterOf(home);
+        home.sessionAudit().list(restored, true);
+        auditDuringACleanStart(home, lasting);
+
+        assertThat(findsAStaleSession(home, false, true)).isTrue();
+    }
+
+    @Test
+    void aRestoreEndsTheRestBetweenAudits() {
+        Broker home = broker("home");
+        SessionAudit audit = home.sessionAudit();
+        AtomicInteger passes = new AtomicInteger();
+        Thread audits = new Thread(() -> audit.repeat(() -> {
+            audit.run(Set.of("pump"), clientId -> true);
+            passes.incrementAndGet();
+            return 1_000_000;
+        }));
+        audits.start();
+        try {
+            await(() -> passes.get() > 0);
+
+            replaceTheClusterOf(home);
+
+            await(() -> db.get(tables + "_sessions", with("client", "pump")).isPresent());
+        } finally {
+            audits.interrupt();
+        }
     }
 
     @ParameterizedTest
@@ -451,6 +495,29 @@ class BrokerTest {
         }
         connection.release().join();
         return connection.hasStaleSession();
+    }
+
+    private void auditDuringACleanStart(Broker home, Set<String> lasting) throws InterruptedException {
+        AtomicInteger looks = new AtomicInteger();
+        home.sessionAudit().run(lasting, clientId -> {
+            if (looks.incrementAndGet() == 1) {
+                findsAStaleSession(broker("other"), true, false);
+            }
+            return lasting.contains(clientId);
+        });
+    }
+
+    /** To a broker, this is the restore of a backup that has only the users. */
+    private void replaceTheClusterOf(Broker broker) {
+        db.close();
+        cluster.kill("n1");
+        cluster.wipe("n1");
+        cluster.start("n1");
+        cluster.awaitReady("n1");
+        db = cluster.client().timeout(PATIENCE).connect();
+        makeTables();
+        await(() -> broker.db().clusterId() == db.clusterId()
+                && broker.ready().handle((ready, error) -> error == null).join());
     }
 
     private void allow(Subject subject, TopicList list, String topic) {
