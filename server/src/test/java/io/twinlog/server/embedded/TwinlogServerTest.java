@@ -15,6 +15,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.server.runtime.FillingHeap;
+import io.twinlog.server.runtime.MemoryBudget;
 import io.twinlog.server.runtime.ServerSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -196,7 +197,8 @@ class TwinlogServerTest {
                 "-XX:+UseG1GC -XX:+DisableExplicitGC"
             })
     void aHeapIsFoundNearlyFullBeforeItRunsOutAndNotForItsGarbage(String collector) throws Exception {
-        runInOwnJvm(FillingHeap.class, ("-Xms352m -Xmx352m " + collector).split(" "));
+        String flags = "-Xms" + MemoryBudget.HEAP_BYTES + " -Xmx" + MemoryBudget.HEAP_BYTES + " " + collector;
+        runInOwnJvm(FillingHeap.class, flags.split(" "));
     }
 
     @Test

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** In a JVM of its own, fills the heap a megabyte at a time, and checks what {@link JavaHeap} says on the way. */
+/** In a JVM with a node's heap, fills that a megabyte at a time, and checks what {@link JavaHeap} says on the way. */
 public final class FillingHeap {
     private static final int PIECES_PER_MEGABYTE = 64;
+    private static final int HEAP_MEGABYTES = (int) (MemoryBudget.HEAP_BYTES >> 20);
 
     private FillingHeap() {}
 
@@ -15,7 +16,7 @@ public final class FillingHeap {
         JavaHeap heap = new JavaHeap();
         Deque<byte[]> kept = new ArrayDeque<>();
         for (int megabytes = 0; megabytes < 1000; megabytes++) {
-            replace(kept, 250);
+            replace(kept, HEAP_MEGABYTES - 102);
             assertThat(heap.isNearlyFull()).as("with garbage").isFalse();
         }
         assertThat(heap.allocatedBytes()).isGreaterThan(1000 << 20);
@@ -23,7 +24,7 @@ public final class FillingHeap {
         while (!heap.isNearlyFull()) {
             replace(kept, Integer.MAX_VALUE);
         }
-        assertThat(kept.size() / PIECES_PER_MEGABYTE).isGreaterThan(280);
+        assertThat(kept.size() / PIECES_PER_MEGABYTE).isGreaterThan(HEAP_MEGABYTES - 72);
 
         kept.clear();
         while (heap.isNearlyFull()) {
