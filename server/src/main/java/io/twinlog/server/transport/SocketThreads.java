@@ -6,6 +6,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Netty's threads, but for one thing. An error, such as a full heap, would end one of Netty's in silence and leave its
@@ -19,8 +20,18 @@ final class SocketThreads extends MultiThreadIoEventLoopGroup {
     @Override
     protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... unused) {
         return new SingleThreadIoEventLoop(this, executor, handlers) {
+            private volatile @Nullable Thread runner;
+
+            /** A full heap can end the thread in Netty's clean-up, before that has marked the loop as terminated. */
+            @Override
+            public boolean isTerminated() {
+                Thread started = runner;
+                return super.isTerminated() || (started != null && !started.isAlive());
+            }
+
             @Override
             protected void run() {
+                runner = Thread.currentThread();
                 while (true) {
                     try {
                         super.run();

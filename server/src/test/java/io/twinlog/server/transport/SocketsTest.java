@@ -6,6 +6,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.net.InetAddress;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,22 @@ class SocketsTest {
         } finally {
             Sockets.stop(thread);
         }
+    }
+
+    /** Netty clears a thread's locals just before it marks the loop as terminated, and that takes memory. */
+    @Test
+    void aStopEndsThoughTheHeapWasFullDuringNettysCleanUp() {
+        EventLoopGroup threads = Sockets.threads("writer", 2);
+        threads.submit(() -> new FastThreadLocal<Boolean>() {
+                    @Override
+                    protected void onRemoval(Boolean unused) {
+                        throw new OutOfMemoryError("planted");
+                    }
+                }.set(true))
+                .syncUninterruptibly();
+
+        assertThat(CompletableFuture.runAsync(() -> Sockets.stop(threads), Thread::startVirtualThread))
+                .succeedsWithin(30, TimeUnit.SECONDS);
     }
 
     @ParameterizedTest
