@@ -65,6 +65,8 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Rows of `mqtt_sessions` outlived their sessions](rows-outlive-expired-sessions.md) | Fixed |
 | [In a storm, closes held the threads that a publish needs](b1-closes-hold-the-brokers-pool.md) | Fixed |
 | [No clean start ends a session that Aedes stored before it had the adapter](aedes-lists-no-older-sessions.md) | Fixed |
+| [A restore discarded a session that began after the backup](a-restored-mark-ends-a-new-session.md) | Fixed |
+| [An audit listed a broker's sessions late](an-audit-lists-sessions-late.md) | Partly fixed |
 | [In a storm, Artemis refused one right password](one-right-password-was-refused.md) | Fixed |
 | [On Artemis, retained messages passed by the permissions](retained-messages-pass-by-permissions.md) | Fixed |
 | [On Artemis, a topic with a backslash was judged as another](a-backslash-escapes-a-denial.md) | Fixed |
