@@ -4,7 +4,6 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 
 | bug | state |
 | --- | --- |
-| [After a full heap, an embedded node never ended](a-full-heap-keeps-an-embedded-node-from-ending.md) | Open |
 | [A kick was forgotten while a broker was away](a-kick-is-forgotten-while-a-broker-is-away.md) | Fixed |
 | [A transaction waited for a locked row that it never asked for](reading-ahead-waits-for-a-lock.md) | Fixed |
 | [Busy workers starved the publishing of disk commits](busy-workers-starve-publishing.md) | Partly fixed |
@@ -442,3 +441,4 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [`seats lost` emptied the memory tables of a majority that was up](seats-lost-empties-a-majority-that-is-up.md) | Fixed |
 | [A majority of undeclared copies overruled a restored disk that was newer](older-copies-overrule-a-restored-disk.md) | Fixed |
 | [A second wrong disk was given up before the first rebuilt seat was ready](a-rebuilt-seat-counts-before-it-votes.md) | Fixed |
+| [After a full heap, an embedded node never ended](a-full-heap-keeps-an-embedded-node-from-ending.md) | Fixed |
