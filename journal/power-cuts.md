@@ -28,3 +28,13 @@ A control file was appended to without `fsync`. It came back empty after every c
 ## With the change log
 
 The [change log](change-log.md) came later, and is written with the rows. Does a watch that resumes after real power cuts get every acknowledged commit once, and does a continuous backup hold them all? The same three seats and one recorder answer that.
+
+Build 6f6638e8 ran for 190 s, with the same HTTP callers and no wave. All three seats lost power together eight times, and two lost it once more alone. The control file came back empty every time. No node gave up its disk or needed an operator.
+
+| record | result |
+| --- | --- |
+| 26,207 acknowledged inserts, 840 refused and 112 unanswered | None was lost or changed, and no refused one was applied. 51 unanswered ones had committed. Every counter was right |
+| An HTTP watch of both tables, opened again after each cut | Each of the 26,258 commits came once, with no gap |
+| The same for one table | Each came once, but **one of the eight resets brought a needless gap**. That is [a known bug](bugs/a-new-watch-repeats-a-moved-commit.md) |
+| `backup --follow`, running throughout | The table that was restored from it equalled the live one |
+| `twinlog verify` | The same on all three |
