@@ -122,7 +122,7 @@ Later profiles, of three million devices under TLS, found more.
 On a quiet machine, with nine nodes of three cores, TLS and 60,000 transactions a second, a killed follower was ready 10.5 s after its start. The aim is 8 s. That is one run of `bench measure rejoin` on 4ba22eee.
 It listened after about 2 s, began to copy 1 s later, and copied for 7.4 s. Over the whole time its loop was 52% busy, and each applier 34%. The wave's p99 was 10.4 ms.
 
-One run with the start cache, on a host that stalled, took 13.6 s, of which the copy was 10.4. The joiner used 32 s of processor time: 8 on its loop, 10 on its appliers, and at least 5 in its compilers. So on three cores **its own work is the limit**, at about 11 s.
+One run with the start cache, on a host that stalled, took 13.6 s, of which the copy was 10.4. The joiner used 32 s of processor time: 8 on its loop, 10 on its appliers, and at least 5 in its compilers. So on three cores **its own work is the limit**.
 
 ### Fifty million devices
 
@@ -167,3 +167,23 @@ The first try had loaded only the first six tied separators, whereas a search be
 
 Each large lease that ended walked the whole heap by itself, with the workers stopped. With 250 brokers a lost zone would have cost 83 walks. Leases that end together now share one (`LeaseWalk`). In `LeaseRowIndexTest`, forty leases are emptied in 746 steps, and not 2,800.
 Listing rows still stops the workers for roughly a sixth of the time while a sweep lasts, by a profile on crowded cores. Slowing the sweep under overload was tried only by a switch, since rows of ended leases could then pile up.
+
+These are single runs at ten million on nine nodes. Those of the new code had probes added, and ended before the tables were audited. An audited run with 1.5 million devices and 45 brokers found nothing wrong.
+
+| Build | Returning calls that the driver keeps open | Back, s | Seen, s | Cores' wait for the host, s |
+| --- | --- | --- | --- | --- |
+| cfc82b9d, in another benchmark | 4,096 | 32.4 | 33.3 | 17 |
+| a77e5e96 | 4,096, the default | 26.0 | **26.7** | 1 |
+| a77e5e96 | 16,384 | 23.0 | 23.8 | 1 |
+| The same changes, with the sweep slowed to a step in 20 ms | 16,384 | 31.1 | 32.1 | 91 |
+
+Three more runs were cut off by time limits, two of them on a host that stalled badly.
+
+**The aim is missed by 1.7 s at the default settings.** The third row meets it, but its gain is the driver's. The product's changes were not timed apart here.
+About 200,000 returning calls pass in a second until the dead brokers' leases end. The rate then falls to 70,000 for a moment, and stays at 150,000 to 190,000. So the sweep now costs two to four seconds, and is the next limit.
+The dip is probably code being compiled again, since the drill ends no lease. That was not checked.
+
+### Where the other two stand
+
+On a77e5e96, in one run each, the first commit after a power cut came 5.1 s after the kill, and every device was back after 16.5 s. The cores waited 17 s for the host.
+A restarted node with ten million devices was ready after 10.4 s, and had used 24.6 s of processor time. On three cores that alone takes 8.2 s, so the aim of 8 needs less work, and not only more overlap.
