@@ -23,6 +23,11 @@ public interface MemoryMachine {
      */
     long oldestEntryInUse();
 
+    /** False while other seats are known to have the right rows, and this one is not. */
+    default boolean mayBeCopied() {
+        return true;
+    }
+
     /**
      * Reads the next part of a copy: about 256 KiB of rows. The source keeps nothing between parts, so a joiner may
      * change source half way. The answer comes at once on a follower, and on a leader once what was read is

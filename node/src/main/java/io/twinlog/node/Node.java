@@ -152,6 +152,11 @@ public final class Node implements AutoCloseable {
         }
 
         @Override
+        public boolean mayBeCopied() {
+            return integrity.mayMemoryBeCopied();
+        }
+
+        @Override
         public void readCopy(byte[] cursor, Consumer<CopyPart> done) {
             engine.readCopy(cursor, done);
         }

@@ -60,6 +60,10 @@ public final class EpochTables {
         return whole;
     }
 
+    boolean mayBeCopied() {
+        return machine.mayBeCopied();
+    }
+
     /** Changes whenever the tables are dropped. */
     int generation() {
         return generation;

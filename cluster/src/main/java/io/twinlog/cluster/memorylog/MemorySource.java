@@ -68,6 +68,8 @@ public final class MemorySource {
             }
         } else if (!tables.whole() || pull.epoch() != tables.epoch() || streams.size() >= MAX_STREAMS) {
             decline(from, pull, null);
+        } else if (pull.place().cursor() != null && !tables.mayBeCopied()) {
+            decline(from, pull, null);
         } else if (!pull.replica() || admitReplica(from, pull)) {
             String key = from + "/" + pull.place().stripe().number();
             PullStream running = streams.get(key);

@@ -145,9 +145,9 @@ final class DivergenceEvidence {
         return isDisputed(Storage.MEMORY) || isDisputed(Storage.DISK);
     }
 
-    /** On a tie no disk is better than this one, and its copy gains it no vote. */
-    boolean mayDiskBeCopied() {
-        return disputesOf(Storage.DISK).allMatch(dispute -> dispute.tied() || !dispute.withholdsOn(logs.name()));
+    /** On a tie no seat is better than this one, and its copy gains it no vote. */
+    boolean mayBeCopied(Storage storage) {
+        return disputesOf(storage).allMatch(dispute -> dispute.tied() || !dispute.withholdsOn(logs.name()));
     }
 
     /** The seats that are right in every decided table, unless this one is too. */

@@ -12,8 +12,8 @@ import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Storage;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.TableRef;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -44,7 +44,7 @@ public final class Integrity {
     private final Checksums checksums;
     private final DivergenceDetector judge;
     private final LinkedHashMap<Long, VerificationScan> surveys = new LinkedHashMap<>();
-    private final List<ChecksumMessage.Verdict> verdicts = new ArrayList<>();
+    private final Set<ChecksumMessage.Verdict> verdicts = new LinkedHashSet<>();
     private @Nullable MarkWriter marker;
     private @Nullable Verification verification;
     private long dueAt = Long.MIN_VALUE;
@@ -88,13 +88,17 @@ public final class Integrity {
 
             @Override
             public boolean mayDiskBeCopied() {
-                return doubts.mayDiskBeCopied();
+                return doubts.mayBeCopied(Storage.DISK);
             }
         });
     }
 
     public IntegrityStatus status() {
         return judge.status();
+    }
+
+    public boolean mayMemoryBeCopied() {
+        return doubts.mayBeCopied(Storage.MEMORY);
     }
 
     /** Why this node's disk rows may be wrong; empty if nothing says so. */
@@ -152,6 +156,9 @@ public final class Integrity {
         MemoryState state = engine.memory();
         doubts.followNote();
         doubts.invalidations.readNotes();
+        if (!verdicts.isEmpty()) {
+            wake();
+        }
         switch (ChecksumMark.decode(encoded)) {
             case ChecksumMark.Routine mark -> {
                 checksums.takeAtMark(
@@ -235,8 +242,12 @@ public final class Integrity {
         long divergences = judge.divergences();
         long wait = judge.poll(now);
         report(now);
-        verdicts.forEach(this::obey);
-        verdicts.clear();
+        for (ChecksumMessage.Verdict verdict : List.copyOf(verdicts)) {
+            if (!awaitsNote(verdict)) {
+                verdicts.remove(verdict);
+                obey(verdict);
+            }
+        }
         if (logs.diskOutvoted()) {
             judge.convict(Storage.DISK, FULL_COMPARISON);
         }
@@ -313,6 +324,18 @@ public final class Integrity {
                 logs.send(logs.leaderAddress(), Lane.BULK, findings.encode());
             }
         }
+    }
+
+    /**
+     * A copy is never older than the tables that it replaces. So once this node has applied the note of the disputes, each
+     * source has too, and knows whether it is wrong itself. A replica that differs gets no note.
+     */
+    private boolean awaitsNote(ChecksumMessage.Verdict verdict) {
+        return hasDisk
+                && verdict.scope() != ChecksumMessage.Scope.PARTIAL
+                && surveys.containsKey(verdict.verification())
+                && verdict.differing().stream()
+                        .anyMatch(table -> doubts.noted().about(table).isEmpty());
     }
 
     private void obey(ChecksumMessage.Verdict verdict) {

@@ -155,6 +155,11 @@ class DivergenceTest extends TamperedCluster {
         SimulatedNode victim = follower();
         BooleanSupplier isRight = missAVerdict(victim, this::pauseBeforeItsVerdict, how);
 
+        // A node that has just woken knows nothing yet, and serves no current read before it has caught up.
+        long noted = replica.node().cluster().status().memory().appliedIndex();
+        cluster.await(
+                "it catches up", () -> victim.node().cluster().status().memory().appliedIndex() >= noted);
+
         // At this level it takes a second comparison.
         cluster.await("the right row", () -> {
             assertThat(isRight.getAsBoolean()
