@@ -98,12 +98,13 @@ public final class SessionAudit {
         }
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private boolean isReplacedWithin(CompletableFuture<Attachment> attachment, long millis)
             throws InterruptedException {
-        for (long left = millis; left > 0 && attachment.equals(broker.attachment()); left -= PAUSE_MILLIS) {
+        for (long left = millis; left > 0 && attachment == broker.attachment(); left -= PAUSE_MILLIS) {
             Thread.sleep(Math.min(left, PAUSE_MILLIS));
         }
-        return !attachment.equals(broker.attachment());
+        return attachment != broker.attachment();
     }
 
     /**
