@@ -145,8 +145,7 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
   });
 
   /** @param {string[]} clientIds */
-  async function storeWithoutAdapter(...clientIds) {
-    const store = new Store();
+  async function storeWithoutAdapter(clientIds, store = new Store()) {
     const plain = await store.newBroker();
     const port = await freePort();
     const server = createServer((socket) => plain.handle(socket)).listen(port, "127.0.0.1");
@@ -170,7 +169,7 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
   }
 
   test("if it is older than the adapter", async () => {
-    const store = await storeWithoutAdapter("older", "untouched");
+    const store = await storeWithoutAdapter(["older", "untouched"]);
     const adapted = await startBroker("old", store);
     const stranger = await untilCleanStart(true);
     adapted.stop();
@@ -183,7 +182,7 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
   });
 
   test("if it is older than the adapter, and was listed once", async () => {
-    const store = await storeWithoutAdapter("listed", "spared");
+    const store = await storeWithoutAdapter(["listed", "spared"]);
     const many = Array.from({ length: 200 }, (_, number) => `${number}`.padEnd(200, "x"));
     (await startBroker("old", store, () => ["listed", ...many, "spared"])).stop();
     const adapted = await startBroker("old", store);
@@ -191,6 +190,17 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     await startCleanElsewhere("listed");
     assert.deepEqual([await resumes(adapted, "listed"), await resumes(adapted, "spared")], [false, true]);
     adapted.stop();
+  });
+
+  test("but not the next session, if a broker of its store has no adapter yet", async () => {
+    const store = await storeWithoutAdapter(["rolling"]);
+    const [home, old] = [await startBroker("home", store), await startBroker("old", store)];
+    await untilCleanStart(true);
+    await (await site.connectPatiently(home.port, "rolling")).endAsync();
+    await storeWithoutAdapter(["rolling"], store);
+    assert.equal(await resumes(old, "rolling"), true);
+    [home, old].forEach((each) => each.stop());
+    for (const name of ["home", "old"]) (await startBroker(name, store, () => ["rolling"])).stop();
   });
 
   test("if it is younger than the backup that the cluster was restored from", async () => {

@@ -152,7 +152,9 @@ class Admissions {
     );
     if (client.conn.destroyed) this.#agent.release(connection);
     else client.conn.once("close", () => this.#agent.release(connection));
-    if (!client.clean) await this.#discardIfStale(client, connection);
+    // A mark that a clean start left for a broker of this store would end the next session, if no adapter saw that begin.
+    const marksOthers = connection.staleOn.some((broker) => broker !== connection.broker);
+    if (!client.clean || marksOthers) await this.#discardIfStale(client, connection);
     if (client.conn.destroyed || connection.endedBy) throw new Error("the connection has ended");
     if (willTopic !== undefined && !connection.publish.include(willTopic)) {
       throw new Refusal({ code: "denied", reason: "will", message: "the client may not publish to its will's topic" });
