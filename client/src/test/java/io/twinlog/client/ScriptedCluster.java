@@ -1,5 +1,7 @@
 package io.twinlog.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.twinlog.client.port.Driver;
 import io.twinlog.client.port.Link;
 import io.twinlog.protocol.Command;
@@ -162,6 +164,7 @@ final class ScriptedCluster implements Driver {
     final class FakeLink implements Link {
         final String address;
         final Listener listener;
+        private final Set<Integer> prepared = new HashSet<>();
         private long sentAtNanos = Long.MAX_VALUE;
         private boolean refused;
         private Request.Attach keptAttach;
@@ -212,9 +215,15 @@ final class ScriptedCluster implements Driver {
             } else if (request instanceof Request.SentAt sent) {
                 sentAtNanos = sent.nodeMicros() * 1000;
             } else if (request instanceof Request.Call call) {
+                if (call.command() instanceof Command.Read read && read.program().inline() == null) {
+                    assertThat(prepared).as("the programs that came first").contains(read.program().preparedId());
+                }
                 long start = Math.min(sentAtNanos, now + nodeClockAhead) - nodeClockAhead;
                 calls.add(new Received(this, call, start + call.timeoutMs() * MS));
             } else {
+                if (request instanceof Request.Prepare prepare) {
+                    prepared.add(prepare.id());
+                }
                 otherRequests.add(request);
             }
         }

@@ -56,6 +56,9 @@ final class Connection implements Link.Listener {
     /** Nothing follows the hello until the node is known to be of the right cluster. */
     private final List<Runnable> held = new ArrayList<>();
 
+    /** The calls that were held too long. They end last, since that sends others, which may need a program that is still held. */
+    private final List<Long> expired = new ArrayList<>();
+
     private final NodeClock clock = new NodeClock();
     /** The moment from which the node counts the timeouts of the next calls. */
     private long stampedAt = -Timing.MS;
@@ -96,6 +99,8 @@ final class Connection implements Link.Listener {
         founded = inCluster;
         held.forEach(Runnable::run);
         held.clear();
+        expired.forEach(sequence -> listener.onReply(this, Call.tooLate(sequence)));
+        expired.clear();
     }
 
     Schema schema() {
@@ -130,7 +135,7 @@ final class Connection implements Link.Listener {
                 if (timing.now() < runBy) {
                     call(sequence, runBy, epoch, firstSent, command);
                 } else {
-                    listener.onReply(this, Call.tooLate(sequence));
+                    expired.add(sequence);
                 }
             });
         }
