@@ -47,6 +47,7 @@ public final class SimulatedNode {
     private NodeSettings settings;
     private long longestWakeUp = 50 * Time.MICROSECOND;
     private long nanosPerRow;
+    private boolean hasOneThread;
     private HeapGauge heap = HeapGauge.NONE;
     private @Nullable Life life;
 
@@ -149,6 +150,11 @@ public final class SimulatedNode {
         }
     }
 
+    /** From its next start it has several workers, and knows that they share one thread. */
+    public void useOneThread() {
+        hasOneThread = true;
+    }
+
     /** Does nothing if it is running. */
     public void start() {
         if (life != null) {
@@ -161,7 +167,7 @@ public final class SimulatedNode {
         PeerPort peers = new PeerPort(network, task);
         DiskStore logStore = new DiskStore(world, task, logDisk);
         DiskStore tableStore = new DiskStore(world, task, tableDisk);
-        SimulatedWorkers workers = new SimulatedWorkers(task, world.dice());
+        SimulatedWorkers workers = new SimulatedWorkers(task, world.dice(), hasOneThread);
         Node node =
                 new Node(settings, new Ports(task, world.dice().fork(), peers, logStore, tableStore, heap), workers);
         workers.drive(node.workers());

@@ -24,14 +24,17 @@ final class SimulatedWorkers implements Threads {
     private final Task task;
     private final Dice dice;
     private final int count;
+    private final int helpers;
     private List<Worker> workers = List.of();
     private final List<Job> jobs = new ArrayList<>();
     private boolean movedOutOfTurn;
 
-    SimulatedWorkers(Task task, Dice dice) {
+    /** @param shareOneThread otherwise the node believes that each worker has a processor */
+    SimulatedWorkers(Task task, Dice dice, boolean shareOneThread) {
         this.task = task;
         this.dice = dice;
-        this.count = dice.nextInt(1, MOST_WORKERS + 1);
+        this.count = shareOneThread ? MOST_WORKERS : dice.nextInt(1, MOST_WORKERS + 1);
+        this.helpers = shareOneThread ? 0 : count - 1;
     }
 
     void drive(List<Worker> made) {
@@ -96,7 +99,7 @@ final class SimulatedWorkers implements Threads {
 
     @Override
     public int helpers() {
-        return count - 1;
+        return helpers;
     }
 
     @Override

@@ -3,13 +3,16 @@ package io.twinlog.simulation.engine;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.ports.Access;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
+import io.twinlog.simulation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -56,6 +59,21 @@ class FloodTest extends EngineScenario {
     @ParameterizedTest
     @EnumSource
     void smallCallsWaitForAboutOneOfTheLargeOnes(Kind kind) {
+        prepare(kind);
+        await(increment(db, "modest", MEMORY));
+        assertSmallCallsPassAFloodOf(kind);
+    }
+
+    @Test
+    @KnownBug(journal = "a-flood-that-begins-alone-is-not-paced", failsWith = "the p99")
+    void theyDoSoTooIfTheFloodBeganBeforeThem() {
+        prepare(Kind.COUNTS);
+        assertSmallCallsPassAFloodOf(Kind.COUNTS);
+    }
+
+    private void prepare(Kind kind) {
+        cluster.nodes().forEach(SimulatedNode::useOneThread);
+        reset();
         load(20_000, (steps, number) -> steps.put(MEMORY, id(numbered(number))).quiet());
         if (kind == Kind.DISK_COUNTS) {
             load(
@@ -64,6 +82,9 @@ class FloodTest extends EngineScenario {
                             .quiet());
             cluster.runFor(1000 * MILLISECOND);
         }
+    }
+
+    private void assertSmallCallsPassAFloodOf(Kind kind) {
         List<Flooder> flooders = many(CONNECTIONS, number -> new Flooder(kind, number));
         manager().setNanosPerRow(250);
         List<Long> waits = new ArrayList<>();
@@ -80,7 +101,7 @@ class FloodTest extends EngineScenario {
 
         List<Long> sorted = waits.stream().skip(MILLIS / 3).sorted().toList();
 
-        assertThat(sorted.get(sorted.size() * 99 / 100)).isLessThan(10 * MILLISECOND);
+        assertThat(sorted.get(sorted.size() * 99 / 100)).as("the p99").isLessThan(10 * MILLISECOND);
         if (kind == Kind.DISK_COUNTS) {
             assertThat(sorted.get(sorted.size() / 2)).as("the median").isLessThan(2 * MILLISECOND);
         }
