@@ -40,6 +40,9 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     /** A request that fetches more rows at once is taken for a bulk load, whose new rows would push all others out. */
     private static final int BULK_ROWS = 64;
 
+    /** So many new rows of a commit enter even a busy cache: all of a small commit's, and little of a load. */
+    private static final int ALWAYS_CACHED_ROWS = 8;
+
     private static final long CACHED_AT_ONCE_BYTES = 256 << 10;
 
     /** The filters of absent keys are on the heap. This much serves ten million keys. */
@@ -148,6 +151,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     @Override
     public void publish(Safepoint.Stopped stopped, long diskIndex, Writes writes) {
         published = diskIndex;
+        int rows = 0;
         while (writes.next()) {
             // A longer key is the delete of an index entry that was too long ever to be stored.
             if (writes.onDisk() && writes.keyLength() <= Limits.KEY_BYTES) {
@@ -156,7 +160,8 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                     recent.add(diskIndex, storeKey, writes);
                 }
                 // A filter spares a new row the fetch that would have put it in the cache.
-                cache.update(writes, hasRoomToSpare() && absentKeys.hasFilter(writes.tableId()));
+                boolean wanted = ++rows <= ALWAYS_CACHED_ROWS || hasRoomToSpare();
+                cache.update(writes, wanted && absentKeys.hasFilter(writes.tableId()));
                 prefixes.follow(writes);
                 absentKeys.follow(writes);
             }
