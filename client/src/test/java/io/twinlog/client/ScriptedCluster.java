@@ -215,8 +215,11 @@ final class ScriptedCluster implements Driver {
             } else if (request instanceof Request.SentAt sent) {
                 sentAtNanos = sent.nodeMicros() * 1000;
             } else if (request instanceof Request.Call call) {
-                if (call.command() instanceof Command.Read read && read.program().inline() == null) {
-                    assertThat(prepared).as("the programs that came first").contains(read.program().preparedId());
+                if (call.command() instanceof Command.Read read
+                        && read.program().inline() == null) {
+                    assertThat(prepared)
+                            .as("the programs that came first")
+                            .contains(read.program().preparedId());
                 }
                 long start = Math.min(sentAtNanos, now + nodeClockAhead) - nodeClockAhead;
                 calls.add(new Received(this, call, start + call.timeoutMs() * MS));

@@ -172,7 +172,11 @@ final class Call {
 
     /** Whether others may be waiting behind it. */
     boolean holdsAPlace() {
-        return transaction != null || runPass != null || answerPass != null || diskPass != null;
+        return runPass != null || holdsMoreThanItsTurnToRun();
+    }
+
+    boolean holdsMoreThanItsTurnToRun() {
+        return transaction != null || answerPass != null || diskPass != null;
     }
 
     void leaveRunLine() {

@@ -342,11 +342,14 @@ final class Intake {
 
     /** One that has waited for something has paid already. Large ones that queued together would run with no gaps. */
     private boolean mayBegin(Call call, long nowNanos) {
-        return call.holdsAPlace()
-                || call.fetched != null
-                || !runsHere(call)
-                || (!(call.large && bulk.isLimited(nowNanos) && session.largeRuns.isWaiting())
-                        && bulk.mayBegin(nowNanos));
+        if (call.holdsMoreThanItsTurnToRun() || call.fetched != null || !runsHere(call)) {
+            return true;
+        } else if (call.large && bulk.isLimited(nowNanos) && session.largeRuns.isWaiting()) {
+            // It may have queued before the limit began.
+            call.leaveRunLine();
+            return false;
+        }
+        return call.runPass != null || bulk.mayBegin(nowNanos);
     }
 
     /** A call that may have run is looked up first, and comes here again if it has not. */

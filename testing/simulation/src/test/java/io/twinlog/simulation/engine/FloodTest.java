@@ -3,7 +3,6 @@ package io.twinlog.simulation.engine;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.ports.Access;
@@ -65,7 +64,6 @@ class FloodTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "a-flood-that-begins-alone-is-not-paced", failsWith = "the p99")
     void theyDoSoTooIfTheFloodBeganBeforeThem() {
         prepare(Kind.COUNTS);
         assertSmallCallsPassAFloodOf(Kind.COUNTS);
