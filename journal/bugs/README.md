@@ -19,6 +19,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A watch was not told that the disks had gone back](a-watch-misses-that-the-disks-went-back.md) | Fixed |
 | [A backup or a watch passed a writer's version without its commit](a-backup-passes-a-moved-commit.md) | Fixed |
 | [A backup's feature level had no checksum](a-backups-level-has-no-checksum.md) | Fixed |
+| [The command of 0.5.0 took a backup that nothing could restore](the-old-command-takes-a-backup-that-nothing-restores.md) | Fixed |
 | [`backup --follow` exited if it was started in an outage](a-follower-exits-in-an-outage.md) | Fixed |
 | [An exception stalled a watch that was filling a gap](an-exception-stalls-a-gaps-filling.md) | Fixed |
 | [Aedes resumed a session that a clean start had ended](aedes-resumes-an-ended-session.md) | Fixed |

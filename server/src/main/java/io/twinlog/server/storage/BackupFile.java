@@ -33,18 +33,23 @@ public final class BackupFile {
         byte[] part(int number) throws IOException;
     }
 
+    private record FirstLine(int level, String text) {}
+
     private BackupFile() {}
 
     /** Each level has the form that its own release reads. From level 5 that has a checksum, so damage gives no other level. */
     private static String firstLine(int level) {
         if (level < FeatureLevel.RELEASE_0_6) {
-            return level == FeatureLevel.LOWEST
-                    ? "twinlog-backup 1\n"
-                    : "twinlog-backup 2, feature level " + level + "\n";
+            return plainFirstLine(level);
         }
         String line = "twinlog-backup 3, feature level " + level;
         int checksum = LoggedCommit.checksum(line.getBytes(StandardCharsets.US_ASCII), 0, line.length());
         return line + ", checksum " + HexFormat.of().toHexDigits(checksum) + "\n";
+    }
+
+    /** The command of release 0.5 writes this form for level 5 too. */
+    private static String plainFirstLine(int level) {
+        return level == FeatureLevel.LOWEST ? "twinlog-backup 1\n" : "twinlog-backup 2, feature level " + level + "\n";
     }
 
     /** The file appears only once it is whole and durable, replaces none, and only its owner may read it. */
@@ -104,10 +109,12 @@ public final class BackupFile {
      * @param progress gets the bytes read so far
      */
     static int read(Path file, CheckpointWriter to, LongConsumer progress) throws IOException {
-        return readWhile(file, progress, part -> {
+        int level = readWhile(file, progress, part -> {
             to.write(part);
             return true;
         });
+        // A plain first line has no checksum, but only level 5 gives a position.
+        return positionOf(file).isPresent() ? Math.max(level, FeatureLevel.RELEASE_0_6) : level;
     }
 
     /** Empty for a backup of a cluster that had no change log. */
@@ -132,9 +139,9 @@ public final class BackupFile {
 
     private static int readWhile(Path file, LongConsumer progress, PartReader reader) throws IOException {
         try (DataInputStream in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
-            int level = readLevel(file, in);
+            FirstLine first = readFirstLine(file, in);
             long size = Files.size(file);
-            for (long position = firstLine(level).length(); position < size; progress.accept(position)) {
+            for (long position = first.text.length(); position < size; progress.accept(position)) {
                 int length = in.readInt();
                 if (length <= 0 || length > MAX_PART_BYTES) {
                     throw new IOException(file + " is damaged at byte " + position);
@@ -146,20 +153,22 @@ public final class BackupFile {
                 }
                 position += Integer.BYTES + length;
             }
-            return level;
+            return first.level;
         } catch (EOFException e) {
             throw new IOException(file + " is cut short", e);
         }
     }
 
-    private static int readLevel(Path file, DataInputStream in) throws IOException {
+    private static FirstLine readFirstLine(Path file, DataInputStream in) throws IOException {
         for (int level = FeatureLevel.LOWEST; level <= FeatureLevel.HIGHEST; level++) {
-            byte[] line = firstLine(level).getBytes(StandardCharsets.US_ASCII);
-            in.mark(line.length);
-            if (Arrays.equals(in.readNBytes(line.length), line)) {
-                return level;
+            for (String text : List.of(firstLine(level), plainFirstLine(level))) {
+                byte[] line = text.getBytes(StandardCharsets.US_ASCII);
+                in.mark(line.length);
+                if (Arrays.equals(in.readNBytes(line.length), line)) {
+                    return new FirstLine(level, text);
+                }
+                in.reset();
             }
-            in.reset();
         }
         throw new IOException(file + " is not a Twinlog backup, or is of a newer release");
     }

@@ -9,7 +9,9 @@ import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Version;
 import io.twinlog.server.security.Credential;
+import io.twinlog.transactions.state.ChangePosition;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -22,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RestoreTest {
+    private static final String LINE_OF_THE_OLD_COMMAND = "twinlog-backup 2, feature level 5\n";
+
     @TempDir
     Path folder;
 
@@ -92,9 +96,13 @@ class RestoreTest {
         Path newest = folder.resolve("newest");
         BackupFile.write(
                 newest, FeatureLevel.HIGHEST, number -> number < parts.size() ? parts.get(number) : new byte[0]);
-        restore(newest);
+        assertRestoresAt(FeatureLevel.HIGHEST, newest);
+    }
+
+    private void assertRestoresAt(int level, Path file) throws IOException {
+        restore(file);
         try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
-            assertThat(log.get("\0r")).contains(Character.toString(FeatureLevel.HIGHEST));
+            assertThat(log.get("\0r")).contains(Character.toString(level));
         }
     }
 
@@ -109,9 +117,33 @@ class RestoreTest {
                 byte[] copy = sound.clone();
                 copy[bit / 8] ^= (byte) (1 << (bit % 8));
                 Files.write(file, copy);
-                assertThatThrownBy(() -> BackupFile.positionOf(file)).hasMessageContaining("is not a Twinlog backup");
+                // One flip gives the very file that release 0.5 writes if the level rises during its backup.
+                if (!new String(copy, StandardCharsets.ISO_8859_1).startsWith(LINE_OF_THE_OLD_COMMAND)) {
+                    assertThatThrownBy(() -> BackupFile.positionOf(file))
+                            .hasMessageContaining("is not a Twinlog backup");
+                }
             }
         }
+    }
+
+    @Test
+    void theCommandOfTheLastReleaseCanBackUpAnUpgradedCluster() throws IOException {
+        String text = Files.readString(backup, StandardCharsets.ISO_8859_1);
+        Files.writeString(
+                backup, LINE_OF_THE_OLD_COMMAND + text.substring(text.indexOf('\n') + 1), StandardCharsets.ISO_8859_1);
+        assertRestoresAt(FeatureLevel.RELEASE_0_6, backup);
+    }
+
+    @Test
+    void damageDoesNotLowerTheLevelOfSuchABackup() throws IOException {
+        Path files = Files.createDirectory(folder.resolve("files"));
+        Files.write(
+                files.resolve(BackupPosition.FILE),
+                new BackupPosition(1, new ChangePosition(Version.ZERO, 0, 0, 0), 0, 0).encode());
+        Path lowered = folder.resolve("lowered");
+        BackupFile.write(lowered, FeatureLevel.RELEASE_0_5, new CheckpointReader(files)::read);
+        assertThat(BackupFile.read(lowered, new CheckpointWriter(data), _ -> {}))
+                .isEqualTo(FeatureLevel.RELEASE_0_6);
     }
 
     @Test
