@@ -67,6 +67,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [No clean start ends a session that Aedes stored before it had the adapter](aedes-lists-no-older-sessions.md) | Fixed |
 | [A restore discarded a session that began after the backup](a-restored-mark-ends-a-new-session.md) | Fixed |
 | [An audit listed a broker's sessions late](an-audit-lists-sessions-late.md) | Partly fixed |
+| [A mark ended a later session that no adapter had seen](a-mark-ends-a-session-that-no-adapter-saw.md) | Partly fixed |
 | [In a storm, Artemis refused one right password](one-right-password-was-refused.md) | Fixed |
 | [On Artemis, retained messages passed by the permissions](retained-messages-pass-by-permissions.md) | Fixed |
 | [On Artemis, a topic with a backslash was judged as another](a-backslash-escapes-a-denial.md) | Fixed |
