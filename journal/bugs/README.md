@@ -442,5 +442,6 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Old disks outvoted the only disk with the commits of an era](old-disks-outvote-the-commits-of-an-era.md) | Fixed |
 | [`seats lost` emptied the memory tables of a majority that was up](seats-lost-empties-a-majority-that-is-up.md) | Fixed |
 | [A majority of undeclared copies overruled a restored disk that was newer](older-copies-overrule-a-restored-disk.md) | Fixed |
+| [A seat that was being rebuilt copied wrong memory tables](a-rebuilt-seat-copies-wrong-memory.md) | Fixed |
 | [A second wrong disk was given up before the first rebuilt seat was ready](a-rebuilt-seat-counts-before-it-votes.md) | Fixed |
 | [After a full heap, an embedded node never ended](a-full-heap-keeps-an-embedded-node-from-ending.md) | Fixed |
