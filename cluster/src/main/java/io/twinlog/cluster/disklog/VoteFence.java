@@ -20,7 +20,7 @@ final class VoteFence {
     private static final int PATIENCES_FOR_MARKER = 3;
 
     private final ClusterContext context;
-    /** Whether the disk is known to be old. Others may be too, so no overlap is enough. */
+    /** Whether the disk is known to be old. Others may be too, so no overlap is enough until they have a leader and a majority. */
     private final boolean needsEveryone;
 
     private Position floor = NO_FLOOR;
@@ -71,7 +71,7 @@ final class VoteFence {
             lowerFloor(found);
         });
         boolean overlap = !needsEveryone && recoveryQuorum.floorFromOverlap(0).isPresent();
-        if (!needsEveryone && !mayTakePart()) {
+        if (!mayTakePart() && (!needsEveryone || recoveryQuorum.goesOnWithoutUs())) {
             followMarker(recoveryQuorum);
         }
         if (overlap && fence == 0 && isStuckFor(timeBeforeFence(recoveryQuorum))) {

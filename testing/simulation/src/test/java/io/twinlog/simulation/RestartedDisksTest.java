@@ -104,6 +104,25 @@ class RestartedDisksTest {
         cluster.awaitReady(cluster.nodesExcept(lost));
     }
 
+    @ParameterizedTest
+    @CsvSource({"1,5", "2,5", "3,5", "4,5", "5,7", "6,7", "7,7", "8,7"})
+    void aSlowRestoredDiskJoinsAfterTheDeclarationHasEnded(long seed, int seats) {
+        use(SimulatedCluster.start(seed, seats));
+        List<SimulatedNode> lost = List.of(minority.getLast());
+        List<SimulatedNode> restored = cluster.nodesExcept(lost);
+        cluster.nodes().forEach(SimulatedNode::cutPower);
+        restored.forEach(OldCopies::startRestored);
+        cluster.runFor(3 * SECOND);
+        restored.getLast().logDisk().setSlowness(SECOND / 3);
+
+        assertThat(cluster.await(cluster.declareLost(restored.getFirst(), lost)).done())
+                .isTrue();
+        restored.getLast().logDisk().setSlowness(0);
+
+        cluster.awaitReady(restored);
+        assertThat(read(DISK)).isOne();
+    }
+
     @Test
     void theReturnOfTheLastSeatEndsTheWaitWithNoEra() {
         use(SimulatedCluster.start(1, 3, RestartedDisksTest::losingSilentSeats));
