@@ -8,4 +8,6 @@
 
 **Cost.** In that case the declaration also waits for the old disk to be opened again.
 
+**Limit.** If the fifth seat returns with a blank disk, nothing is declared, and the three still prevail: the commit was gone in all of 16 simulated runs. To the nodes that looks like a power cut, with one restored disk whose last entry was never committed.
+
 **Test.** `RestartedDisksTest.aDeclarationGoesOnFromARestoredDiskThatIsAheadOfAMajorityOfUndeclaredCopies`. All eight cases lost the commit without the fix.
