@@ -8,6 +8,9 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A transaction waited for a locked row that it never asked for](reading-ahead-waits-for-a-lock.md) | Fixed |
 | [Busy workers starved the publishing of disk commits](busy-workers-starve-publishing.md) | Partly fixed |
 | [Under overload, nodes spent their time on refusing reads](refusing-reads-takes-a-nodes-time.md) | Fixed |
+| [A queued read reached a node before its program](a-queued-read-overtakes-its-program.md) | Fixed |
+| [A flood that began alone was not paced](a-flood-that-begins-alone-is-not-paced.md) | Fixed |
+| [Small commits left their new rows cold](small-commits-leave-cold-rows.md) | Fixed |
 | [A new watch repeated a commit that a reset had moved](a-new-watch-repeats-a-moved-commit.md) | Partly fixed |
 | [A resumed copy of the disk tables took the whole change log again](a-resumed-copy-resends-the-change-log.md) | Fixed |
 | [A restore mixed two histories that shared their versions](restore-mixes-two-histories.md) | Fixed |
