@@ -231,4 +231,15 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     await startCleanElsewhere("again");
     assert.equal(await resumes(home, "again"), false);
   });
+
+  const todo = "journal/bugs/a-mark-ends-a-session-that-no-adapter-saw.md";
+  test("but not the next session, if that began without the adapter", { todo }, async () => {
+    const store = new Store();
+    const first = await startBroker("twin", store);
+    await resumes(first, "unseen");
+    await startCleanElsewhere("unseen");
+    first.stop();
+    await storeWithoutAdapter(["unseen"], store);
+    assert.equal(await resumes(await startBroker("twin", store), "unseen"), true);
+  });
 });

@@ -8,6 +8,6 @@
 
 **Cost.** Such a clean start waits for a second disk commit. On a shared store that is every clean start, until `storedClients` has listed its older sessions. This was not timed.
 
-**What is left, by reading and with no test.** A clean start on a broker with another store still leaves such a mark. Disks that go back to snapshots bring old marks back under the same cluster ID. Both need [the exact option](a-restored-mark-ends-a-new-session.md).
+**Still open.** A clean start on a broker with another store still leaves such a mark, as the case marked `todo` shows. By reading, disks that go back to snapshots bring old marks back under the same cluster ID. Both need [the exact option](a-restored-mark-ends-a-new-session.md).
 
 **Test.** "but not the next session, if a broker of its store has no adapter yet" in `adapters/test/stored-sessions.test.js`.
