@@ -12,20 +12,20 @@ Each verdict links to the entry that has the bottleneck and the attempts.
 | --- | --- | --- | --- | --- | --- | --- |
 | Highest rate with p99 within 10 ms, thousands a second | 400 | 122, 131, 123 | 306, 339, 333 | f7ab8be1 | 3 | [Missed](tail-latency.md) |
 | p99 in five minutes at 300,000 a second | 10 ms | Beyond its peak | 7.0 ms | f7ab8be1 | 1 | [Met](tail-latency.md) |
-| Flat out, thousands a second | 600 | 185, 214, 201 | 453, 476, 434 | Near 47c70a30 | 3 | [Missed](call-path.md) |
-| Flat out on two cores a node | 400 | Not measured | 368 | A trial build | 1 | [Missed](thread-per-core.md) |
+| Flat out, thousands a second | 600 | 198, 222, 234 | 499, 562, 520 | 22697568 | 3 | [Missed](after-loading.md#what-is-left) |
+| Flat out on two cores a node | 400 | Not measured | 320 | 5fd12f1e | 1 | [Missed](thread-per-core.md) |
 | Cores of all nine at 60,000 a second | 2.8 | 5.8, 5.9, 6.4 | 3.1, 2.7, 3.4 | Near 47c70a30 | 3 | [Missed](entry-ring.md) |
 | p99 at that rate, ms | 10 | 7.0, 6.2, 6.9 | 7.9, 6.8, 10.2 | Near 47c70a30 | 3 | [Missed in one run](entry-ring.md) |
 | p99 of disk commits at that rate, ms | 40 | 13, 13, 13 | 30, 30, 35 | 5a63b998 | 3 | [Met](beats.md), and slower than before |
-| Slowest call in three kills at half the highest rate | 0.3 s | *0.3 to 0.8 s at 120,000* | Not measured | | | [Not shown](after-a-failover.md) |
-| Highest rate within 10 ms with all nine on 32 cores, no TLS, thousands a second | 1,200 | *644 to 749* | Not measured | | | [Not shown](wave-limits.md) |
-| Claims flat out, as a share of Aeron Cluster's | Over 1 | *0.55* | Not measured | | | [Not shown](call-path.md) |
-| Cores for 7,500 blocking transactions a second | 2.5 | 7.01, 6.91, 7.03 | 2.96, 3.00, 2.95 | 1e3ba068 | 3 | [Missed](blocking-code.md) |
-| p99 of the blocking wave at 120,000 a second, on 32 cores | 20 ms | *12 to 20 ms at 60,000* | It falls behind. 8 to 12 ms at 90,000 | 1e3ba068 | 1 | [Missed](blocking-code.md) |
-| Time until its p99 is within 50 ms, from a cold start at 60,000 | 10 s | Not measured | 14 s, 12 s | 1e3ba068 | 2 | [Missed](blocking-code.md) |
-| The lock manager's garbage for a transaction | 50 B apart from TLS | *970 B* | 132, 120, 131 B with TLS | Near 47c70a30 | 3 | [Missed](entry-ring.md) |
-| Its full collections | None | Not measured | None | Near 47c70a30 | 3 | [Met](entry-ring.md) |
-| No other shape gets slower | None | | Seed 5517 takes as much CPU as before. Five new seeds take 1.02 to 1.30 times as much, at 0.89 to 1.71 times the rate | 68934cda and later | 3 rounds; 1 each. Crowded | [Missed](other-shapes.md) |
+| Slowest call in three kills at half the highest rate | 0.3 s | *0.3 to 0.8 s at 120,000* | 0.49 and 0.28 s, at 180,000 | 5fd12f1e | 2 | [Missed in one kill of six](after-a-failover.md), which was not traced |
+| Highest rate within 10 ms with all nine on 32 cores, no TLS, thousands a second | 1,200 | *644 to 749* | 559, on a host that stalled | bdec3147 | 1 | [Missed](wave-limits.md). It may be slower than before: no old run was made beside it |
+| Claims flat out, as a share of Aeron Cluster's | Over 1 | *0.55* | 0.59 | bdec3147 | 1 | [Missed](call-path.md) |
+| Cores for 7,500 blocking transactions a second | 2.5 | 7.01, 6.91, 7.03 | 2.96, 3.00, 2.95; 3.13 | 1e3ba068; 5fd12f1e | 3; 1 | [Missed](blocking-code.md) |
+| p99 of the blocking wave at 120,000 a second, on 32 cores | 20 ms | *12 to 20 ms at 60,000* | 881 ms. It was within 20 for 14 s, and then fell behind | 5fd12f1e | 1 | [Missed](blocking-code.md) |
+| Time until its p99 is within 50 ms, from a cold start at 60,000 | 10 s | Not measured | 10 s. It was 14 and 12 s on 1e3ba068 | 5fd12f1e | 1 | [Just met](blocking-code.md), in one run |
+| The lock manager's garbage for a transaction | 50 B apart from TLS | *970 B* | 77 to 120 B with TLS, at about 420,000 a second | bf172ce6 | Trial runs | [Missed](after-loading.md#what-is-left) |
+| Its full collections | None | Not measured | None in runs of 40 s. Flat out, the old generation grows by 0.3 to 0.75 MiB a second | Near 47c70a30 and 68934cda | 3 | [Missed](bugs/f4-less-room-for-tables.md) for longer runs |
+| No other shape gets slower | None | | Five new seeds take 1.02 to 1.30 times the CPU, on crowded cores. On a quiet machine, three shapes on three seats had 0.95 to 0.98 of the old rate | 2c4cd55f; bdec3147 | 1 each | [Missed](other-shapes.md) |
 | Room for tables in 2 GB | 1,250 MiB | 1,175 MiB | 1,251 MiB. The process peaked at 1,969 MiB | 68934cda | 1, crowded | [Met](bugs/f4-less-room-for-tables.md) |
 | p99 at 60,000 a second in three zones, on separate machines | 20 ms, 2 ms apart | 47 ms | 25 and 28 ms, 3 to 4 ms apart | d741a283 | 2 | [Missed](three-zones.md) |
 
@@ -36,18 +36,18 @@ Each verdict links to the entry that has the bottleneck and the attempts.
 | 5,000 clients are served after the lock manager dies | 3 s, and no lease ends | *21 s; 4,600 end* | Slowest call 0.90 and 0.84 s; none ended | cfc82b9d | 2 | [Met](handshakes.md). These runs did not restart the node |
 | 10,000 watches are current after a node dies; freezes | 2 s, and no gap | Over 7.5 s; over 14 s | 22 ms; 424 ms, with 500,000 devices | 4ba22eee or b3ed8fce | 1 each | [Met](many-watches.md) |
 | Their p99 lag beside 25 mirrors; the share of the highest rate that is left | 100 ms; 80% | *The wave's p99 rises several times* | 9 ms; 98% of the rate flat out | 4ba22eee or b3ed8fce | 1 | [Met](many-watches.md) with mirrors on seats. Replicas were not measured |
-| Ten million connections are back and seen after a zone falls silent | 25 s | *55 to 73 s; thousands of gaps* | 33.3 s; no gap | cfc82b9d | 1 | [Missed](coming-back.md#losing-a-zone) |
-| No commit, when five of nine are killed for 2 s | 4 s | 7.0, 7.8, 7.4 s | 5.6 s | 4ba22eee | 1 | [Missed](coming-back.md#five-of-nine-are-killed) |
-| Every device is back, from that kill | 10 s | 27 to 28 s, for 98% | 16.5 s | 4ba22eee | 1 | [Missed](coming-back.md#five-of-nine-are-killed) |
-| The others' p99 in the worst of one credential's floods, on two cores | 50 ms | *0.2 to 2 s* | 68 ms in memory, 89 ms on disk | cfc82b9d | 1 | [Missed](fair-shares.md) in three floods of six |
-| Share of the peak that commits at ten times the capacity | 90% in every kind | *Some kinds collapse* | 88% for memory writes, 64% for cold reads. In the simulator, reads on any node keep 98% or more since b55e0343 | Before cfc82b9d | 1 each, crowded | [Missed](fair-shares.md#on-real-processes) |
+| Ten million connections are back and seen after a zone falls silent | 25 s | *55 to 73 s; thousands of gaps* | 26.7 s. The run ended before its last check of the tables | Near a77e5e96 | 1 | [Missed](coming-back.md#losing-a-zone) |
+| No commit, when five of nine are killed for 2 s | 4 s | 7.0, 7.8, 7.4 s | 5.1 s. The run ended before its last check | Near a77e5e96 | 1 | [Missed](coming-back.md#five-of-nine-are-killed) |
+| Every device is back, from that kill | 10 s | 27 to 28 s, for 98% | 16.5 s, in the same run | Near a77e5e96 | 1 | [Missed](coming-back.md#five-of-nine-are-killed) |
+| The others' p99 in the worst of one credential's floods, on two cores | 50 ms | *0.2 to 2 s* | 48 ms in memory, 91 ms on disk | bdec3147 | 1 | [Missed](fair-shares.md) for disk commits, in two floods of six |
+| Share of the peak that commits at ten times the capacity | 90% in every kind | *Some kinds collapse* | 88% for memory writes; 71% for cold reads, at five times | Before cfc82b9d; bdec3147 | 1, crowded; 1 | [Missed](fair-shares.md#on-real-processes) |
 | Slowest call from 2 s after that | Normal | *10 s* | 15 ms | Before cfc82b9d | 1, crowded | [Met](fair-shares.md#on-real-processes) |
 | Calls that outlive their deadlines, and followers that drop out, under overload | None | *Deadlines pass* | Up to 25 ms late in the simulator. A follower with under two thirds of the others' speed falls behind | Before cfc82b9d | | [Missed](fair-shares.md#followers) |
-| A restarted node is ready, with ten million devices | 8 s | *About 20 s* | 10.5 s; 13.6 s on a host that stalled | 4ba22eee; near c3b32f8c | 1 each | [Missed](coming-back.md#ten-million-devices) |
+| A restarted node is ready, with ten million devices | 8 s | *About 20 s* | 10.4 s, with no last check; 13.6 s on a host that stalled | Near a77e5e96; near c3b32f8c | 1 each | [Missed](coming-back.md#ten-million-devices) |
 | The same with 50 million in 16 GB, on three seats | 40 s | Not measured | 33.1 s; at most 16,183 MiB | cfc82b9d | 1 | [Met](coming-back.md#fifty-million-devices) |
-| Loading disk tables on three seats, no TLS, MB a second | 70 | 29, 35, 36 | 35, 28 | cfc82b9d | 2 | [Missed](bulk-disk-work.md) |
-| Building an index there, thousands of rows a second | 300 | 50, 51, 49 | 220, 187 | cfc82b9d | 2 | [Missed](bulk-disk-work.md) |
-| The wave's p99 meanwhile, from 4 to 5 ms | At most double | 23 to 28 ms; 6 to 18 | 26 and 33 ms in the load; 12 in the build | cfc82b9d | 2 | [Missed](bulk-disk-work.md) |
+| Loading disk tables on three seats, no TLS, MB a second | 70 | 29, 35, 36 | 41 | bdec3147 | 1 | [Missed](bulk-disk-work.md) |
+| Building an index there, thousands of rows a second | 300 | 50, 51, 49 | 230 | bdec3147 | 1 | [Missed](bulk-disk-work.md) |
+| The wave's p99 meanwhile, from 4 to 5 ms | At most double | 23 to 28 ms; 6 to 18 | 27 ms in the load; 17 in the build | bdec3147 | 1 | [Missed](bulk-disk-work.md) |
 | The wave runs on 40 GB from a cold cache | It runs | *Not tried past 12 GB* | One seat caught up with 20,000 a second after 40 s. The last check of the tables was not made | 0c743ac8 | 1, crowded | [Met on one seat](large-tables.md#40-gb-loaded-through-the-client) |
 | A wiped node with 40 GB is rebuilt, though its source dies | 10 minutes | | Not measured. 2.1 GB took 24 s, and 14 s with the source killed | da548257 | 1 each, crowded | [Shown only at 2.1 GB](large-tables.md#40-gb-loaded-through-the-client) |
 
@@ -57,9 +57,9 @@ Each verdict links to the entry that has the bottleneck and the attempts.
 | --- | --- | --- | --- | --- | --- | --- |
 | The loser is closed when a device moves between Artemis and Aedes | 100 ms | *Never* | At most 10 ms | Before cfc82b9d | 20 moves | [Met](agent.md#faults) |
 | 10,000 devices reconnect to Artemis, over stock Artemis's time with the same hash | 1.15 | *1.4 to 1.9* | 1.24, 0.90, 1.03 in the first round. With no slow hash, 1.29 to 1.54 | 14bd3e67 | 3 | [Missed](artemis-reconnects.md) |
-| 50,000 reconnect to three | 1.15 | | 2.1, 1.2, 1.1, with no slow hash | 2f779df6 | 3 rounds, crowded | [Missed](artemis-reconnects.md) |
-| Admissions through an agent of two cores, thousands a second | 50 | No agent | 46 to 52 for new IDs, 40 to 46 for takeovers | 597499df | 2 | [Missed](agent.md#speed), but just reached for new IDs |
-| The time that the agent adds | 2 ms | No agent | A whole admission's p50 is 7 and 11 ms at that rate, and 2.2 ms at 10,000 | 597499df | 2 | [Missed](agent.md#speed) |
+| 50,000 reconnect to three | 1.15 | | 1.6 and 2.0, with no slow hash | Near 770097c3 | 2 rounds, crowded | [Missed](artemis-reconnects.md) |
+| Admissions through an agent of two cores, thousands a second | 50 | No agent | 46 and 48 for new IDs, 39 for takeovers | bdec3147 | 1 | [Missed](agent.md#speed) |
+| The time that the agent adds | 2 ms | No agent | A whole admission's p50 is 2.4 ms at 10,000 a second, 2.7 at 30,000, and 89 or more at 50,000. The agent's own part was not measured | bdec3147 | 1 | [Missed](agent.md#speed) |
 | The registry's share of hand-written programs' rate | 85% | *66%* | 72% | 52216ae9 | 3 | [Missed](registry.md#a-takeover-with-no-notice) |
 | Devices dropped, messages lost or IDs live twice, through four kinds of fault | None | | None | Before cfc82b9d | 3 with Aedes, 1 with Artemis | Met, for [the agent](agent.md#faults) and [Artemis](artemis-reconnects.md#faults-during-a-wave) |
 
@@ -97,3 +97,53 @@ The runs are in their order, on a machine that ran nothing else. Commands are ar
 | `rejoin --nodes 3 --devices 50000000 --memory 16g`, small | Ready after 33.1 s. The wave's p99 was 18 ms at 60,000 a second | 0.8 |
 | `fleet`, small | Slowest call 835 ms. No lease ended | 5.7 |
 | The load and the index again | 28.4 MB and 187,000 rows a second. p99 5, 33 and 12 ms | 0.3 |
+
+### 5fd12f1e
+
+Here and below, "the wave" is `twinlog bench wave`, on nine small nodes that a script started.
+
+| Run | Result | Host wait |
+| --- | --- | --- |
+| The wave at 180,000 a second, while three lock managers are killed 10 s apart | Slowest call 487 ms, at the second kill. Longest gap 100 ms | 6.2 |
+| The wave flat out for 20 s, on two cores a node | 319,757 a second; p99 34 ms; 5.8 µs on the lock manager | 1.4 |
+| Three kills again | Slowest call 283 ms. Longest gap 81 ms | 1.0 |
+| The wave with `--rate 7500 --admissions blocking --brokers 40` | 3.13 cores; p50 2.7 ms, p99 15 ms. 17 attempts were refused in the warm-up | 0.2 |
+| `blocking --rate 120000` | 112,046 a second; p50 5.2 ms, p99 881 ms, slowest call 6.4 s. Each of the first 14 seconds had a p99 of 14 to 20 ms | 5.0 |
+| `wave` with the options of `blocking`, so from a cold start | p99 of 0.9 to 2.6 s for seven seconds, then 24, 138 and 117 ms, and then 10 to 15 ms. 158 attempts were refused | 5.0 |
+
+### 22697568 against the baseline
+
+`peak --seconds 8`, on 32 shared cores with no TLS. The commits took turns. The median is 4.1 times [the baseline's](baseline.md), whose nodes also refused 2.8 to 5.2 million attempts in each run.
+
+| | a7a4e8c | 22697568 |
+| --- | --- | --- |
+| Transactions a second | 160,719; 174,176; 180,656 | 709,529; 782,658; 660,764 |
+| p99, ms | 267, 193, 239 | 14.0, 13.6, 14.0 |
+| The nodes' CPU-seconds for 100,000 | 4.56, 4.19, 4.04 | 2.78, 2.60, 2.90 |
+| The driver's | 4.75, 4.27, 3.82 | 0.49, 0.45, 0.51 |
+| Host wait | 66, 26, 3 | 45, 28, 34 |
+
+### 22697568 against 0.5.0, flat out
+
+The wave ran for 20 s on small nodes, and the commits took turns. The median is 2.3 times the old one.
+
+| | f52f015e | 22697568 |
+| --- | --- | --- |
+| Transactions a second | 198,002; 221,517; 233,760 | 499,277; 561,775; 519,808 |
+| p99, ms | 39, 37, 41 | 19, 18, 17 |
+| Longest gap, ms | 13, 11, 9 | 18, 15, 15 |
+| µs for each on the lock manager | 10.3, 8.6, 8.1 | 5.2, 5.0, 5.1 |
+| Host wait | 1.0, 1.1, 0.3 | 7.6, 0.3, 1.1 |
+
+### bdec3147
+
+| Run | Result | Host wait |
+| --- | --- | --- |
+| `find-max`, on 32 shared cores | 558,864 a second, with a p99 of 4.7 ms. 579,000 had failed before it, with 12.2 ms | 174 |
+| `scripts/compare --stores twinlog,aeron --peak --seconds 10` | 783,538 claims a second against 1,318,501. CPU-seconds for 100,000: 2.66 against 1.23 | 5.1 |
+| `shapes --nodes 3 --devices 100000 --users 30000 --seed 9301 --draws 2 --seconds 5`, on f52f015e | Plain, 9301 and 9302: 2,712, 215 and 293 thousand a second. CPU-seconds for 100,000: 0.38, 4.52, 3.07 | 1.4 |
+| The same on bdec3147 | 2,648, 205 and 284 thousand. CPU-seconds: 0.38, 4.01, 3.02 | 2.1 |
+| `tenants`, small with two cores | p99 in memory and on disk, ms: calm 5.3, 8.3; calls 48, 91; scans 12, 17; counts 27, 33; bulk writes 15, 21; disk writes 24, 60; disk counts 16, 24 | 0.9 |
+| The load and the index | 41.2 MB and 230,000 rows a second. p99 4, 27 and 17 ms | 0.2 |
+| `scripts/bench-agent`, in nine steps | Takeovers: p50 939, 4.5 and 3.1 ms at 20,000 a second, and 3.1 at 30,000; 38,533 of 50,000 offered. New IDs: p50 and p99 of 2.4 and 24 ms at 10,000, and 2.7 and 98 at 30,000; 46,061 and 48,499 of 50,000, with a p50 of 569 and 89 ms | 0.2 |
+| `cold-storm --nodes 3 --cores-per-node 2 --seconds 4` | 0.71 of a peak of 82,698 a second, with 4.8 times that offered. The storm's other attempts timed out or were refused | 0.1 |
