@@ -10,7 +10,7 @@ Each verdict links to the entry that has the bottleneck and the attempts.
 
 | Measure | Target | Old | Figure | Commit | Runs | Verdict |
 | --- | --- | --- | --- | --- | --- | --- |
-| Highest rate with p99 within 10 ms, thousands a second | 400 | 122, 131, 123 | 306, 339, 333 | f7ab8be1 | 3 | [Missed](tail-latency.md) |
+| Highest rate with p99 within 10 ms, thousands a second | 400 | 142, 117, 106 | 393, 345, 391 | 1be3f094 | 3 | [Missed](after-loading.md), at 3.4 times the old median |
 | p99 in five minutes at 300,000 a second | 10 ms | Beyond its peak | 7.0 ms | f7ab8be1 | 1 | [Met](tail-latency.md) |
 | Flat out, thousands a second | 600 | 198, 222, 234 | 499, 562, 520 | 22697568 | 3 | [Missed](after-loading.md#what-is-left) |
 | Flat out on two cores a node | 400 | Not measured | 320 | 5fd12f1e | 1 | [Missed](thread-per-core.md) |
@@ -147,3 +147,17 @@ The wave ran for 20 s on small nodes, and the commits took turns. The median is 
 | The load and the index | 41.2 MB and 230,000 rows a second. p99 4, 27 and 17 ms | 0.2 |
 | `scripts/bench-agent`, in nine steps | Takeovers: p50 939, 4.5 and 3.1 ms at 20,000 a second, and 3.1 at 30,000; 38,533 of 50,000 offered. New IDs: p50 and p99 of 2.4 and 24 ms at 10,000, and 2.7 and 98 at 30,000; 46,061 and 48,499 of 50,000, with a p50 of 569 and 89 ms | 0.2 |
 | `cold-storm --nodes 3 --cores-per-node 2 --seconds 4` | 0.71 of a peak of 82,698 a second, with 4.8 times that offered. The storm's other attempts timed out or were refused | 0.1 |
+
+### 1be3f094 against 0.5.0, the highest rate
+
+This is the final code. The wave ran with `--find-max --seconds 20` on small nodes, and the commits took turns. In each new search, every rate that failed came before the first that held, so [the start](after-loading.md) still sets the result.
+
+| | f52f015e | 1be3f094 |
+| --- | --- | --- |
+| Transactions a second | 141,517; 116,594; 105,607 | 393,193; 344,745; 391,472 |
+| p50 at that rate, ms | 3.0, 2.4, 2.8 | 3.0, 3.4, 3.2 |
+| p99 | 9.7, 8.1, 8.0 | 6.3, 8.7, 7.1 |
+| p99.9 | 16, 25, 20 | 11, 15, 12 |
+| The worst second's p99 | 19, 28, 22 | 11, 16, 13 |
+| p99 of disk commits, which is worse | 15, 13, 14 | 27, 30, 28 |
+| Host wait | 0.7, 0.8, 0.7 | 0.8, 0.9, 0.6 |
