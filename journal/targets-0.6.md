@@ -14,9 +14,9 @@ Each verdict links to the entry that has the bottleneck and the attempts.
 | p99 in five minutes at 300,000 a second | 10 ms | Beyond its peak | 7.0 ms | f7ab8be1 | 1 | [Met](tail-latency.md) |
 | Flat out, thousands a second | 600 | 198, 222, 234 | 499, 562, 520 | 22697568 | 3 | [Missed](after-loading.md#what-is-left) |
 | Flat out on two cores a node | 400 | Not measured | 320 | 5fd12f1e | 1 | [Missed](thread-per-core.md) |
-| Cores of all nine at 60,000 a second | 2.8 | 5.8, 5.9, 6.4 | 3.1, 2.7, 3.4 | Near 47c70a30 | 3 | [Missed](entry-ring.md) |
-| p99 at that rate, ms | 10 | 7.0, 6.2, 6.9 | 7.9, 6.8, 10.2 | Near 47c70a30 | 3 | [Missed in one run](entry-ring.md) |
-| p99 of disk commits at that rate, ms | 40 | 13, 13, 13 | 30, 30, 35 | 5a63b998 | 3 | [Met](beats.md), and slower than before |
+| Cores of all nine at 60,000 a second | 2.8 | 6.54, 6.40, 6.36 | 3.55, 3.10, 3.07 | 1be3f094 | 3 | [Missed](after-loading.md#what-is-left), though it is the half that 2.8 stood for |
+| p99 at that rate, ms | 10 | 8.4, 7.2, 6.5 | 6.2, 5.5, 5.3 | 1be3f094 | 3 | [Met](entry-ring.md) |
+| p99 of disk commits at that rate, ms | 40 | 17, 18, 13 | 28, 27, 27 | 1be3f094 | 3 | [Met](beats.md), and slower than before |
 | Slowest call in three kills at half the highest rate | 0.3 s | *0.3 to 0.8 s at 120,000* | 0.49 and 0.28 s, at 180,000 | 5fd12f1e | 2 | [Missed in one kill of six](after-a-failover.md), which was not traced |
 | Highest rate within 10 ms with all nine on 32 cores, no TLS, thousands a second | 1,200 | *644 to 749* | 559, on a host that stalled | bdec3147 | 1 | [Missed](wave-limits.md). It may be slower than before: no old run was made beside it |
 | Claims flat out, as a share of Aeron Cluster's | Over 1 | *0.55* | 0.59 | bdec3147 | 1 | [Missed](call-path.md) |
@@ -161,3 +161,15 @@ This is the final code. The wave ran with `--find-max --seconds 20` on small nod
 | The worst second's p99 | 19, 28, 22 | 11, 16, 13 |
 | p99 of disk commits, which is worse | 15, 13, 14 | 27, 30, 28 |
 | Host wait | 0.7, 0.8, 0.7 | 0.8, 0.9, 0.6 |
+
+### 1be3f094 against 0.5.0, at 60,000 a second
+
+The wave ran for 20 s on small nodes, and the commits took turns.
+
+| | f52f015e | 1be3f094 |
+| --- | --- | --- |
+| Cores of all nine, in the second half | 6.54, 6.40, 6.36 | 3.55, 3.10, 3.07 |
+| p50, ms | 2.3, 2.2, 2.2 | 2.8, 2.7, 2.8 |
+| p99 | 8.4, 7.2, 6.5 | 6.2, 5.5, 5.3 |
+| p99 of disk commits | 17, 18, 13 | 28, 27, 27 |
+| Host wait | 15, 4.7, 0.5 | 18, 3.2, 1.4 |
