@@ -18,7 +18,7 @@ Each verdict links to the entry that has the bottleneck and the attempts.
 | p99 at that rate, ms | 10 | 8.4, 7.2, 6.5 | 6.2, 5.5, 5.3 | 1be3f094 | 3 | [Met](entry-ring.md) |
 | p99 of disk commits at that rate, ms | 40 | 17, 18, 13 | 28, 27, 27 | 1be3f094 | 3 | [Met](beats.md), and slower than before |
 | Slowest call in three kills at half the highest rate | 0.3 s | *0.3 to 0.8 s at 120,000* | 0.49 and 0.28 s, at 180,000 | 5fd12f1e | 2 | [Missed in one kill of six](after-a-failover.md), which was not traced |
-| Highest rate within 10 ms with all nine on 32 cores, no TLS, thousands a second | 1,200 | *644 to 749* | 559, on a host that stalled | bdec3147 | 1 | [Missed](wave-limits.md). It may be slower than before: no old run was made beside it |
+| Highest rate within 10 ms with all nine on 32 cores, no TLS, thousands a second | 1,200 | *644 to 749* | 559, on a host that stalled | bdec3147 | 1 | [Missed](wave-limits.md). No old search was made beside it. Flat out, the median is 7% below the old one |
 | Claims flat out, as a share of Aeron Cluster's | Over 1 | *0.55* | 0.59 | bdec3147 | 1 | [Missed](call-path.md) |
 | Cores for 7,500 blocking transactions a second | 2.5 | 7.01, 6.91, 7.03 | 2.96, 3.00, 2.95; 3.13 | 1e3ba068; 5fd12f1e | 3; 1 | [Missed](blocking-code.md) |
 | p99 of the blocking wave at 120,000 a second, on 32 cores | 20 ms | *12 to 20 ms at 60,000* | 881 ms. It was within 20 for 14 s, and then fell behind | 5fd12f1e | 1 | [Missed](blocking-code.md) |
@@ -173,3 +173,13 @@ The wave ran for 20 s on small nodes, and the commits took turns.
 | p99 | 8.4, 7.2, 6.5 | 6.2, 5.5, 5.3 |
 | p99 of disk commits | 17, 18, 13 | 28, 27, 27 |
 | Host wait | 15, 4.7, 0.5 | 18, 3.2, 1.4 |
+
+### 1be3f094 against 0.5.0, flat out on 32 shared cores
+
+`peak --seconds 8`, in turns. **There is no gain here, and the median is 7% lower**, though the ranges overlap. The cause was not traced.
+
+| | f52f015e | 1be3f094 |
+| --- | --- | --- |
+| Transactions a second | 852,189; 815,560; 861,332 | 893,764; 792,984; 788,100 |
+| The nodes' CPU-seconds for 100,000 | 2.45, 2.58, 2.42 | 2.43, 2.74, 2.65 |
+| Host wait | 2.7, 0.8, 1.0 | 1.2, 2.4, 7.3 |
