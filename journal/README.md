@@ -121,6 +121,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [Fault testing on real processes](fault-testing.md)
 - [Running the tests side by side](test-lanes.md)
 - [The final check](final-check.md)
+- [The last check of 0.5.0](last-check-0.5.md)
 - [The recorded check of 0.6.0](recorded-check-0.6.md)
 - [The load driver](load-driver.md)
 - [The workloads, exactly](workloads.md)

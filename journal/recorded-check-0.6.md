@@ -158,6 +158,31 @@ The wave had 300 disk transactions a second in the first three, and 20 or 50 aft
 
 The slow failures were not traced. The second and third may be one hot disk row with slow commits, and the last a lack of CPU. `all-narrow` sizes its links by the wave alone, so at a low rate it leaves no room for the recorders.
 
+## At full size
+
+Two runs on the final code, 1be3f094, had nine nodes with TLS and credentials, two agents, two million devices and 60,000 transactions a second. **Both count as failed, for [32 calls that missed their deadline](whole-check-0.6.md#every-fault-scenario). No checker found a wrong answer.**
+
+The first, with seed 119551045306457, had 36 scenarios and 15 resets.
+
+| record | judged |
+| --- | --- |
+| The wave | 89,280,891 transactions |
+| The history | 564,632 transactions |
+| Watches | 1,203,456 changes. Disk watches had 30 gaps, which the checker allows only at an era or in a new watch at a reset |
+| Mirrors; keyed requests | 292,360 look-ups; 13,640 keys |
+| The continuous backup | 8 restored points, through 63 restarts |
+| Agents | 83,787 admissions and 47,224 refusals, through 90 restarts |
+| Credentials | 24,835 calls served and 137,523 denied, with 120 withdrawals |
+
+The second, with seed 207429077197991, had `churn` and four other scenarios. The wave had no wrong answer in 29,796,418 transactions, and `verify`, `watches`, `mirrors` and `keys` passed.
+**A time limit then ended it during its fourth restore**, which `backups` reported as a failed restore. Its agents, credentials and history were not judged.
+
+| the brief's failure | result |
+| --- | --- |
+| The lock manager is killed | No commit for 153 ms. All 6 holders of old locks were refused, and no call failed |
+| Five of nine restart | No commit for 5.6 s, one reset, and no call failed |
+| Churn for 120 s | At most 1,761 MB resident, up from 1,691 MB in the middle third. Disk commits paused for at most 37 ms. That is too short to show that memory has levelled off |
+
 ## The promises and their checkers
 
 The first six are the brief's. A checker is named by its line in the runner's result, and by its classes. The counts are of the two runs with several recorders that passed after the kick's fix: 163276314920848 and 217287353455588.
@@ -168,8 +193,8 @@ The first six are the brief's. A checker is named by its line in the runner's re
 | One serial order, in real time, across both kinds of table | `history`: `Orders`, `Cycles` | The same |
 | Memory tables are whole or empty, stale rows never return, and no reset lacks a cause | `history`: `Writes`, `Resets` | 11 resets, of five seats |
 | A call is applied whole or not at all, and at most once | `history`, `wave` | 3,586 refused and 53 in doubt |
-| In a failover at 60,000 a second, old locks never commit | The group `lock-manager`: `LockHolders` | 6 holders, **at 500 a second** |
-| Sustained churn stays within 2 GB a node, and does not pause disk commits | `churn` | **Not run** |
+| In a failover at 60,000 a second, old locks never commit | The group `lock-manager`: `LockHolders` | [Above](#at-full-size) |
+| Sustained churn stays within 2 GB a node, and does not pause disk commits | `churn` | [Above](#at-full-size) |
 | All seats hold the same rows | `verify` | 61,207 rows and index entries |
 | A lease never ends early, and takes only its own rows | `history`: `Leases` | Both runs |
 | A watch of one table or several gives each change once, in order and in whole transactions. A disk watch misses nothing at a reset | `watches`: `CounterChecker`; `history`: `Watches` | 310,209 changes. There were 37 gaps, each at an era or in a new watch from the last moment of an epoch |

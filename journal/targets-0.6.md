@@ -75,11 +75,32 @@ Each verdict links to the entry that has the bottleneck and the attempts.
 
 | Measure | Target | Old | Figure | Commit | Verdict |
 | --- | --- | --- | --- | --- | --- |
-| Known ways to lose data or answer wrongly | None | 21 | See the [known issues](../docs/known-issues.md) and [the bugs](bugs/README.md) | | |
-| Time of `.ci/run` | 12 minutes | 31 | 16. It was 12.3 before the new features' tests | cfc82b9d | [Missed](test-lanes.md) |
+| Known ways to lose data or answer wrongly | None | 21 | One in the known issues, for MQTT sessions | 1be3f094 | [Missed](bugs/a-mark-ends-a-session-that-no-adapter-saw.md) |
+| A disk watch resumes after a reset with no gap | Always | | A new watch of one table can still get one | 1be3f094 | [Missed](bugs/a-new-watch-repeats-a-moved-commit.md) |
+| Time of `.ci/run` | 12 minutes | 31 | 16 to 17. It was 12.3 before the new features' tests | cfc82b9d and later | [Missed](test-lanes.md) |
 | New seeds that pass after the fixes | 20,000 | | 53,429 of 53,430. The other found a bug, which is fixed | 0c743ac8 | [Met](whole-check-0.6.md#seeds) |
-| New seeds that pass on the final code | 50,000 | | 9,717 | cfc82b9d | [Missed](whole-check-0.6.md#seeds) |
-| Lines of shipped source, without new features | 90,000 | 99,000 | 120,902 with them. Not counted without | cfc82b9d | [Missed](layout.md) |
+| New seeds that pass on the final code | 50,000 | | 9,909 shortly before it | About 5fd12f1e | [Missed](whole-check-0.6.md#seeds) |
+| `twinlog faults all` | Passes | | With TLS, 33 scenarios passed, 7 had late calls and 18 did not run | 1be3f094 | [Missed](whole-check-0.6.md#every-fault-scenario) |
+| Real power cuts | Lose nothing | | Nothing, in eight cuts of all seats | 6f6638e8 | [Met](power-cuts.md#with-the-change-log) |
+| Lines of shipped source, without new features | 90,000 | 99,173 | About 110,500 | 1be3f094 | [Missed](layout.md) |
+
+The shipped Java has 122,621 lines. Files that serve only new features have 12,129 of them: 9,042 for brokers, 2,948 for the change log and backups, and 139 for caps and filters. What those features added to older files is not counted apart.
+Another 4,855 lines moved to the test tools, so the rest has grown by about 16,000.
+
+## Known weaknesses
+
+The [known issues](../docs/known-issues.md) have those that a user can meet. These are the others, and the largest.
+
+- **A busy disk row drains slowly after an outage.** It is the likely cause of every scenario that failed at full size.
+- **The gain is for small nodes.** With all nine sharing 32 cores, the peak is no higher than before. Disk commits take about 10 ms longer at the 99th percentile.
+- **A cluster is slow for its first 20 s under load**, while its code is compiled. That caps the search for the highest rate.
+- **Overload is not one rule.** The architecture page lists about a dozen mechanisms for it.
+- **Rare mistakes of operators still yield bugs.** If most seats go back to snapshots with no flag and another comes back blank, [they overrule a newer restored disk](bugs/older-copies-overrule-a-restored-disk.md), and its last commits are lost. That breaks an assumption of the guarantees.
+  By reading, that entry's fix could also reset memory under a live majority none of whose disks is confirmed.
+- **A replica that is outvoted together with a seat** [can copy that seat's wrong rows](bugs/a-rebuilt-seat-copies-wrong-memory.md).
+- **Three statements of the manual became narrower.** A restore forgets earlier clean starts. A resumed device loses only to a rival that still has its ID. With TLS, a node whose clock is outside its certificate's dates counts as cut off.
+- **Three tests allow more than they did.** `WorkerPlacementTest` allows 20 ms for 10, `WakeUpsTest` limits a mean of four seconds and not each, and at level 4 `DivergenceTest` no longer demands a rebuild within 2 s.
+- **Not tried:** the chart in Kubernetes, a rebuild of 40 GB, hours of churn, and the cost of caching each small commit's new rows.
 
 ## The last timings, run by run
 
