@@ -75,11 +75,11 @@ Each verdict links to the entry that has the bottleneck and the attempts.
 
 | Measure | Target | Old | Figure | Commit | Verdict |
 | --- | --- | --- | --- | --- | --- |
-| Known ways to lose data or answer wrongly | None | 21 | One in the known issues, for MQTT sessions | 1be3f094 | [Missed](bugs/a-mark-ends-a-session-that-no-adapter-saw.md) |
+| Known ways to lose data or answer wrongly | None | 21 | Two in the known issues: MQTT sessions, and [a keyed request](bugs/a-keyed-repeat-fails-as-used.md) | 1be3f094 | [Missed](bugs/a-mark-ends-a-session-that-no-adapter-saw.md) |
 | A disk watch resumes after a reset with no gap | Always | | A new watch of one table can still get one | 1be3f094 | [Missed](bugs/a-new-watch-repeats-a-moved-commit.md) |
 | Time of `.ci/run` | 12 minutes | 31 | 16 to 17. It was 12.3 before the new features' tests | cfc82b9d and later | [Missed](test-lanes.md) |
 | New seeds that pass after the fixes | 20,000 | | 53,429 of 53,430. The other found a bug, which is fixed | 0c743ac8 | [Met](whole-check-0.6.md#seeds) |
-| New seeds that pass on the final code | 50,000 | | 9,909 shortly before it | About 5fd12f1e | [Missed](whole-check-0.6.md#seeds) |
+| New seeds that pass on the final code | 50,000 | | 11,594 of 11,595. The other found a bug, which is open | 1be3f094 | [Missed](whole-check-0.6.md#seeds) |
 | `twinlog faults all` | Passes | | With TLS, 33 scenarios passed, 7 had late calls and 18 did not run | 1be3f094 | [Missed](whole-check-0.6.md#every-fault-scenario) |
 | Real power cuts | Lose nothing | | Nothing, in eight cuts of all seats | 6f6638e8 | [Met](power-cuts.md#with-the-change-log) |
 | Lines of shipped source, without new features | 90,000 | 99,173 | About 110,500 | 1be3f094 | [Missed](layout.md) |

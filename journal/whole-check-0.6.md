@@ -11,6 +11,7 @@
 | cfc82b9d | 9,717 | None |
 | 0f6ed912 | 7,768 | One, for [another real bug](bugs/older-copies-overrule-a-restored-disk.md). Its fix has a scripted test; the seed was not replayed |
 | About 5fd12f1e, with that fix | 9,909 | None |
+| 1be3f094 | 11,595 | One, for [a bug that is open](bugs/a-keyed-repeat-fails-as-used.md) |
 
 So 50,000 seeds have not run on the final code, which is 1be3f094.
 

@@ -446,6 +446,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [`seats lost` emptied the memory tables of a majority that was up](seats-lost-empties-a-majority-that-is-up.md) | Fixed |
 | [A majority of undeclared copies overruled a restored disk that was newer](older-copies-overrule-a-restored-disk.md) | Fixed |
 | [A seat that was being rebuilt copied wrong memory tables](a-rebuilt-seat-copies-wrong-memory.md) | Fixed |
+| [A keyed request can fail as if its key were used](a-keyed-repeat-fails-as-used.md) | Open |
 | [A second wrong disk was given up before the first rebuilt seat was ready](a-rebuilt-seat-counts-before-it-votes.md) | Fixed |
 | [After a full heap, an embedded node never ended](a-full-heap-keeps-an-embedded-node-from-ending.md) | Fixed |
 | [A slow restored disk waited for ever for a seat that had been declared lost](a-slow-restored-disk-misses-the-declaration.md) | Fixed |
