@@ -40,6 +40,7 @@ final class DiskLog implements LogStorage {
     private final long stallNanos;
     private final Runnable answered;
     private final BooleanSupplier congested;
+    private final BooleanSupplier damaged;
     /** The places up to which the table store has been flushed, so that the log may be cut there. */
     private final ArrayDeque<LogMark> flushes = new ArrayDeque<>();
 
@@ -59,6 +60,7 @@ final class DiskLog implements LogStorage {
     /**
      * @param answered run after each callback to Raft
      * @param congested while true, finished writes are not reported, which is what slows the leader down
+     * @param damaged while true, old entries are not read for others, who take a copy of the tables instead
      */
     DiskLog(
             ClusterContext context,
@@ -66,7 +68,8 @@ final class DiskLog implements LogStorage {
             FlushCounter flushCounter,
             LongSupplier commitIndex,
             Runnable answered,
-            BooleanSupplier congested) {
+            BooleanSupplier congested,
+            BooleanSupplier damaged) {
         this.context = context;
         this.store = context.ports.logStore();
         this.stallNanos = context.settings.timing().diskStall().toNanos();
@@ -75,6 +78,7 @@ final class DiskLog implements LogStorage {
         this.flushCount = image.flushCount();
         this.answered = answered;
         this.congested = congested;
+        this.damaged = damaged;
         this.storedLastIndex = image.applied().index() + image.entries().size();
         this.start = image.logStart();
         flushes.add(image.applied());
@@ -171,7 +175,7 @@ final class DiskLog implements LogStorage {
 
     @Override
     public Position archiveStart() {
-        return start.position();
+        return damaged.getAsBoolean() ? NONE.archiveStart() : start.position();
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Entry;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.RaftLog;
+import java.util.function.BooleanSupplier;
 
 /** This node's member of the disk group, from one reading of its stores until they are replaced. */
 public final class DiskMember {
@@ -35,7 +36,8 @@ public final class DiskMember {
             Member self,
             BootstrapConfig bootstrapConfig,
             DiskImage image,
-            FlushCounter flushCounter) {
+            FlushCounter flushCounter,
+            BooleanSupplier damaged) {
         this.context = context;
         this.machine = machine;
         this.firstEpoch = bootstrapConfig.firstEpoch();
@@ -43,7 +45,8 @@ public final class DiskMember {
         this.retention = new Retention(context);
         this.tables = new DiskTables(context, machine, image, image.headerFor(bootstrapConfig));
         RaftLog entries = image.log(bootstrapConfig);
-        this.log = new DiskLog(context, image, flushCounter, entries::commitIndex, this::touch, this::congested);
+        this.log =
+                new DiskLog(context, image, flushCounter, entries::commitIndex, this::touch, this::congested, damaged);
         long appliedTerm = image.applied().position().term();
         Ballot ballot = image.ballot().term() < appliedTerm ? new Ballot(appliedTerm, null) : image.ballot();
         this.group = new RaftGroup(context, RaftGroup.DISK_EPOCH, self, ballot, entries, log);

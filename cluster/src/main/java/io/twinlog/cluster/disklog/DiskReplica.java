@@ -75,7 +75,7 @@ public final class DiskReplica {
     private String lastSender = "";
 
     private long haltedAt = Long.MAX_VALUE;
-    /** Damage in the tables that the store itself has not met; empty if none is known. */
+    /** Damage that the disk can vote in spite of; empty if none is known. */
     private String unreadDamage = "";
 
     public DiskReplica(ClusterContext context, Peers peers, Witness witness, DiskTrust trust, DiskMachine machine) {
@@ -216,25 +216,42 @@ public final class DiskReplica {
 
     public void onFault(Store store, Store.Fault fault, String detail) {
         if (fault == Store.Fault.UNREAD_DAMAGE) {
-            LOG.error(
-                    "This node's disk is damaged, and is rebuilt as soon as the others can spare its vote: {}", detail);
-            unreadDamage = detail;
-            checkpoints.releaseAll();
-            context.requestReview();
+            noteDamage(detail);
         } else if (fault != Store.Fault.CORRUPT) {
-            // The member stays: it still answers heartbeats, so memory transactions go on even with every disk full.
-            writeFailure.begin(detail);
-            if (member != null && store.equals(context.ports.logStore())) {
-                member.logFailed();
-            }
             if (fault == Store.Fault.BAD_COPY) {
                 seeker.onBadCopy();
             }
-            dropCheckpoints();
-            context.requestReview();
+            awaitReopening(store, detail);
+        } else if (member != null && isNeeded(member.group.raft)) {
+            noteDamage(detail);
+            // Once the tables are flushed, reopening reads no entry that they hold.
+            context.ports.tableStore().write(new WriteBatch(), true, () -> {});
+            awaitReopening(store, detail);
         } else if (stores.onDamage(store)) {
             giveUp("it is damaged: " + detail);
         }
+    }
+
+    private void noteDamage(String detail) {
+        LOG.error("This node's disk is damaged, and is rebuilt as soon as the others can spare its vote: {}", detail);
+        unreadDamage = detail;
+        checkpoints.releaseAll();
+        context.requestReview();
+    }
+
+    /** The member stays: it still answers heartbeats, so memory transactions go on even with every disk full. */
+    private void awaitReopening(Store failed, String detail) {
+        writeFailure.begin(detail);
+        if (member != null && failed.equals(context.ports.logStore())) {
+            member.logFailed();
+        }
+        dropCheckpoints();
+        context.requestReview();
+    }
+
+    private boolean isNeeded(Raft raft) {
+        return raft.log().configuration().contains(raft.self())
+                && !othersCanCommit(raft.log().configuration());
     }
 
     /** Returns when it next has work. */
@@ -382,7 +399,7 @@ public final class DiskReplica {
         switch (trust.reviewBarred(check, log)) {
             case WAIT -> {}
             case REBUILD -> {
-                if (trust.forked()) {
+                if (trust.mayHoldTheOnlyCopy()) {
                     giveUpKeepingFiles(trust.bar());
                 } else {
                     giveUp(trust.bar());
@@ -550,7 +567,8 @@ public final class DiskReplica {
                 self,
                 Objects.requireNonNull(context.bootstrapConfig()),
                 Objects.requireNonNull(image),
-                trust.flushCounter);
+                trust.flushCounter,
+                this::hasUnreadDamage);
         trust.onMemberStarted(member.group.raft);
         image = null;
         checkedLog = null;
@@ -581,6 +599,8 @@ public final class DiskReplica {
         List<Member> working = peers.present().stream()
                 .filter(peer -> peer.standing().diskHealthy() && peer.standing().diskCaughtUp())
                 .filter(peer -> peer.report().disk().configuration().equals(voters))
+                // Of two damaged disks, each might otherwise count on the other.
+                .filter(peer -> !peer.report().vouching().damaged() || peer.seat.compareTo(context.name()) > 0)
                 .map(Peer::disk)
                 .toList();
         return !voters.isJoint() && voters.hasQuorum(working::contains);
@@ -683,7 +703,7 @@ public final class DiskReplica {
         return image;
     }
 
-    boolean hasUnreadDamage() {
+    public boolean hasUnreadDamage() {
         return !unreadDamage.isEmpty();
     }
 

@@ -54,6 +54,7 @@ public final class DiskTrust {
     private boolean outnumbered;
     private boolean electable;
     private boolean pardoned;
+    private boolean wasAhead;
     /** The mark {@link LogKeys#SUSPECT}, which outlasts this machine's count, or zero. */
     private long suspectBoot;
     /** The first term of the era that this disk went on in, or zero. It spreads as a fence does. */
@@ -86,6 +87,11 @@ public final class DiskTrust {
      */
     boolean pardoned() {
         return pardoned;
+    }
+
+    /** Whether a barred disk's files must outlast its rebuilding. */
+    boolean mayHoldTheOnlyCopy() {
+        return forked() || wasAhead;
     }
 
     boolean inDoubt() {
@@ -211,6 +217,7 @@ public final class DiskTrust {
         bar = reason;
         doubt = null;
         outnumbered = false;
+        wasAhead = false;
     }
 
     Fate reviewBarred(BootCheck boot, RaftLog log) {
@@ -222,6 +229,7 @@ public final class DiskTrust {
         awaited = context.now() - boot.begunAt > context.intervals.silence() ? unheard : List.of();
         outnumbered = unheard.isEmpty() && !recoveryQuorum.soundMajority();
         electable = recoveryQuorum.canElect();
+        wasAhead |= recoveryQuorum.mayHoldTheOnlyCopy();
         boolean ordered = (declaredOld || recoveryQuorum.anyoneDeclaredLost())
                 && Era.obstacle(peers).isEmpty();
         // Seats that were added since the copy was made are known only once their beacons arrive.
@@ -306,7 +314,7 @@ public final class DiskTrust {
                 && trust == Trust.SOUND
                 && !recoveryQuorum.goesOnWithoutUs()
                 && !recoveryQuorum.anyoneLed()
-                && !recoveryQuorum.majorityIsUp(up.getAsBoolean())) {
+                && !recoveryQuorum.majorityIsUp()) {
             beginEra(recoveryQuorum, raft.term());
             raft.advanceTerm(eraTerm);
         }
@@ -340,6 +348,6 @@ public final class DiskTrust {
     }
 
     private RecoveryQuorum hear(BootCheck boot, RaftLog log) {
-        return new RecoveryQuorum(context, peers, boot, log, trust, declaredLost.get());
+        return new RecoveryQuorum(context, peers, boot, log, trust, declaredLost.get(), up.getAsBoolean());
     }
 }

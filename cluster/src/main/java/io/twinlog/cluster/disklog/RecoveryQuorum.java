@@ -49,15 +49,20 @@ final class RecoveryQuorum {
 
     private final Predicate<Peer> knowsOurBoot;
     private final List<String> declaredLost;
-    /** Whether an operator has declared any seat lost, even if that cannot be heeded yet. */
-    private final boolean hasDeclaration;
+    private final boolean selfUp;
     /** The peers that have read their disks, and have answered since every process that we hear was started. */
     private final List<Peer> answering;
     /** The answering peers that hold a log of our cluster. */
     private final List<Peer> witnesses;
 
     RecoveryQuorum(
-            ClusterContext context, Peers peers, BootCheck boot, RaftLog log, Trust trust, List<String> declaredHere) {
+            ClusterContext context,
+            Peers peers,
+            BootCheck boot,
+            RaftLog log,
+            Trust trust,
+            List<String> declaredHere,
+            boolean selfUp) {
         this.context = context;
         this.seats = peers.seatsNotRemoved();
         this.own = new Log(boot.disk, log.last(), log.configuration(), trust, false);
@@ -74,7 +79,7 @@ final class RecoveryQuorum {
                                 .filter(Peer::inOurCluster)
                                 .flatMap(peer -> peer.report().diskTestimony().declaredLost().stream()))
                 .toList();
-        this.hasDeclaration = !declared.isEmpty();
+        this.selfUp = selfUp;
         this.answering = fresh.stream()
                 .filter(peer -> peer.standing().diskPhase() != DiskPhase.OPENING)
                 .filter(peer -> !(stalled(peer) && declared.contains(peer.seat)))
@@ -105,7 +110,10 @@ final class RecoveryQuorum {
 
     /** Whether the disks that have answered could elect the newest log, once the old ones go on. */
     boolean canElect() {
-        Configuration voters = newest(sources()).voters();
+        return canElect(newest(sources()).voters());
+    }
+
+    private boolean canElect(Configuration voters) {
         List<Member> able = logs(trust -> trust != Trust.FORKED).stream()
                 .map(log -> log.trust() == Trust.OLD ? voterFor(log.disk(), voters) : log.disk())
                 .toList();
@@ -165,7 +173,7 @@ final class RecoveryQuorum {
     }
 
     /** Whether the memory log can elect a leader from those that answer, even if it has none at the moment. */
-    boolean majorityIsUp(boolean selfUp) {
+    boolean majorityIsUp() {
         List<String> up = answering.stream()
                 .filter(peer -> peer.inOurEpoch() && peer.standing().up())
                 .map(peer -> peer.seat)
@@ -193,11 +201,7 @@ final class RecoveryQuorum {
      * can tell then, and one seat's are enough.
      */
     private List<String> listedSeatsToAsk(Configuration voters) {
-        List<Member> confirmed = witnesses.stream()
-                .filter(peer -> peer.report().vouching().confirmed())
-                .map(Peer::disk)
-                .toList();
-        return !amongStrangers && overlapsEveryMajority(confirmed, voters.voters()) ? List.of() : listed;
+        return !amongStrangers && overlapsEveryMajority(confirmed(), voters.voters()) ? List.of() : listed;
     }
 
     /** Names the peers whose logs are ahead of ours, but whose disks cannot flush an election. */
@@ -278,16 +282,33 @@ final class RecoveryQuorum {
                 && newest(sound)
                         .voters()
                         .hasQuorum(sound.stream().map(Log::disk).toList()::contains)
-                && !(hasDeclaration && mayLackWhatAnOldDiskHolds(newest(sound)));
+                && oldDisksAhead().noneMatch(old -> old.voters().contains(old.disk()) && canElect(old.voters()));
     }
 
-    /** Without the lost seats, a majority that nobody has confirmed may consist of still older copies. */
-    private boolean mayLackWhatAnOldDiskHolds(Log newestSound) {
-        return witnesses.stream().noneMatch(peer -> peer.report().vouching().confirmed())
-                && logs(trust -> trust == Trust.OLD).stream()
-                        .anyMatch(old -> old.last().compareTo(newestSound.last()) > 0
-                                && old.voters().equals(newestSound.voters())
-                                && old.voters().contains(old.disk()));
+    /**
+     * The old disks that may hold commits which all the others lack, since those may be still older copies. Two things rule
+     * that out: confirmed disks that overlap every majority, or a majority that is up, and so has watched the disks.
+     */
+    private Stream<Log> oldDisksAhead() {
+        return logs(trust -> trust == Trust.OLD).stream()
+                .filter(this::isAheadOfTheSound)
+                .filter(old -> !overlapsEveryMajority(confirmed(), old.voters().voters()) && !majorityIsUp());
+    }
+
+    /** Whether this old disk is one of those, though nobody is left to ask. */
+    boolean mayHoldTheOnlyCopy() {
+        return unheard().isEmpty() && oldDisksAhead().anyMatch(own::equals);
+    }
+
+    private boolean isAheadOfTheSound(Log log) {
+        return logs(trust -> trust == Trust.SOUND).stream().allMatch(sound -> BY_LAST.compare(log, sound) > 0);
+    }
+
+    private List<Member> confirmed() {
+        return witnesses.stream()
+                .filter(peer -> peer.report().vouching().confirmed())
+                .map(Peer::disk)
+                .toList();
     }
 
     /** Whether there is a leader, with a majority of working disks that does not need ours. */

@@ -6,8 +6,10 @@ import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.Peers;
 import io.twinlog.cluster.messages.DiskPhase;
+import io.twinlog.cluster.messages.DiskReport;
 import io.twinlog.cluster.messages.DiskTestimony;
 import io.twinlog.cluster.messages.DiskTestimony.Trust;
+import io.twinlog.raft.Member;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,17 +21,33 @@ final class DiskWaits {
     private final Map<String, DiskTestimony> bySeat = new TreeMap<>();
     private final String self;
     private final Peers peers;
+    /** The seats whose disks are new or were set aside, if the others are too few ever to elect a leader. */
+    private final List<String> tooManyBlank;
 
     DiskWaits(ClusterContext context, SeatedNode node) {
         self = context.name();
         bySeat.put(self, node.disk.reporter.testimony());
         peers = node.peers;
+        tooManyBlank = node.members.diskLeader() == null ? tooManyBlank(context, node) : List.of();
         // With a leader, another node's wait holds up nothing here.
         if (node.members.diskLeader() == null) {
             node.peers
                     .present()
                     .forEach(peer -> bySeat.put(peer.seat, peer.report().diskTestimony()));
         }
+    }
+
+    private static List<String> tooManyBlank(ClusterContext context, SeatedNode node) {
+        Map<String, DiskReport> disks = new TreeMap<>(Map.of(context.name(), node.disk.reporter.report()));
+        node.peers.present().forEach(peer -> disks.put(peer.seat, peer.report().disk()));
+        List<String> blank = disks.entrySet().stream()
+                .filter(disk -> !disk.getValue().configuration().members().isEmpty())
+                .map(disk -> new Member(disk.getKey(), disk.getValue().diskId()))
+                .filter(disk -> disks.values().stream()
+                        .noneMatch(any -> any.configuration().contains(disk)))
+                .map(Member::seat)
+                .toList();
+        return context.config().hasMajority(seat -> !blank.contains(seat)) ? List.of() : blank;
     }
 
     boolean waitsFor(String seat) {
@@ -56,6 +74,11 @@ final class DiskWaits {
 
     /** Sentences to follow the reason why this node is not ready; empty if no disk waits. */
     String describe() {
+        if (!tooManyBlank.isEmpty()) {
+            return ". The disks of " + String.join(", ", tooManyBlank)
+                    + " are new or were set aside, so too few are left to make a majority."
+                    + " Restore a backup, or go on from one disk with: twinlog recover";
+        }
         String known = others(Trust.OLD, "old copies") + others(Trust.FORKED, "forked from the cluster's history");
         List<String> awaited = awaited();
         String obstacle = Era.obstacle(peers);

@@ -23,7 +23,7 @@ import org.slf4j.Logger;
 
 /**
  * Brings both leaderships to one healthy node. The memory log's follows the disk log's, and the disk log's moves only
- * when its holder is stopping, has a stalled disk or a sick machine, withholds a table, or cannot have the memory log.
+ * when its holder is stopping, has a stalled or damaged disk or a sick machine, withholds a table, or cannot have the memory log.
  */
 final class LeadershipTransfer {
     private static final Logger LOG = NodeLog.of(LeadershipTransfer.class);
@@ -71,7 +71,7 @@ final class LeadershipTransfer {
         }
     }
 
-    void reviewDiskLeadership(DiskMember disk, @Nullable RaftGroup memory, NodeState own) {
+    void reviewDiskLeadership(DiskMember disk, @Nullable RaftGroup memory, NodeState own, boolean damaged) {
         long now = context.now();
         boolean commitsInMemory = memory != null && memory.raft.isEstablishedLeader();
         // Across a partition, we may know of the memory log's leader only from those who hear us both.
@@ -93,8 +93,8 @@ final class LeadershipTransfer {
             trial = Position.START;
         }
         String trouble = own.leadsDisk() ? reasonToLeave(own, apart ? now - apartSince : 0) : null;
-        boolean yields = trouble == null && own.leadsDisk() && !better.isEmpty() && majorityCanFlush();
-        String reason = yields ? "it withholds a table" : trouble;
+        boolean yields = trouble == null && own.leadsDisk() && (damaged || !better.isEmpty()) && majorityCanFlush();
+        String reason = !yields ? trouble : damaged ? "its disk is damaged" : "it withholds a table";
         if (now < nextAttemptAt || disk.group.raft.isHandingOver()) {
             return;
         }
@@ -104,7 +104,10 @@ final class LeadershipTransfer {
             }
             return;
         }
-        successor(disk, peer -> !yields || better.contains(peer.seat))
+        successor(
+                        disk,
+                        peer -> !yields
+                                || (!peer.report().vouching().damaged() && (damaged || better.contains(peer.seat))))
                 .filter(_ -> own.diskHealthy() || electionCanFinish(disk.group.raft))
                 .ifPresent(successor -> {
                     trial = Position.START;

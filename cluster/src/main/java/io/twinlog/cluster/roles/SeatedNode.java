@@ -260,17 +260,25 @@ final class SeatedNode implements Participant {
         return memory == null ? 0 : memory.raft.term();
     }
 
-    /** The leader's link is the cluster's narrowest, so it feeds a replica only if no follower can. */
+    /**
+     * A replica takes the credentials from its source's disk, so a seat whose disk has stopped feeds one only if all have. The
+     * leader's link is the cluster's narrowest, so it feeds one only if no follower does as well.
+     */
     @Override
     public boolean willFeedReplicas() {
         RaftGroup memory = members.memoryGroup();
-        return memory != null
-                && members.following()
-                && memory.caughtUp()
-                && (!memory.raft.isLeader()
-                        || peers.present().stream()
-                                .noneMatch(peer ->
-                                        peer.inOurEpoch() && peer.standing().memoryCaughtUp()));
+        if (memory == null || !members.following() || !memory.caughtUp()) {
+            return false;
+        }
+        RaftGroup diskGroup = members.diskGroup();
+        boolean diskKeepsUp = diskGroup != null && diskGroup.caughtUp() && disk.healthy();
+        return (diskKeepsUp && !memory.raft.isLeader())
+                || peers.present().stream()
+                        .filter(Peer::inOurEpoch)
+                        .map(Peer::standing)
+                        .filter(NodeState::memoryCaughtUp)
+                        .map(other -> other.diskCaughtUp() && other.diskHealthy())
+                        .noneMatch(otherKeepsUp -> otherKeepsUp == diskKeepsUp ? memory.raft.isLeader() : otherKeepsUp);
     }
 
     @Override
@@ -413,7 +421,7 @@ final class SeatedNode implements Participant {
             reconfigurator.review(member, own);
         }
         takeOver.review(member, own);
-        handOvers.reviewDiskLeadership(member, members.memoryGroup(), own);
+        handOvers.reviewDiskLeadership(member, members.memoryGroup(), own, disk.hasUnreadDamage());
     }
 
     private void reviewMemory(RaftGroup group) {

@@ -142,6 +142,7 @@ final class Database implements AutoCloseable {
         SyncMark mark = null;
         Database database = null;
         try {
+            LogRecords.checkTypes(folder);
             mark = new SyncMark(folder);
             database = new Database(folder, kind, options, mark, writable);
             return database;

@@ -32,6 +32,7 @@ final class PartialCheckpoint implements AutoCloseable {
     /** Returns the lowest key that any of them may have had. */
     private static byte[] forgetMissingFiles(Path folder) throws IOException {
         RocksLibrary.load();
+        LogRecords.checkTypes(folder);
         try (RocksOptions options = new RocksOptions(StoreKind.TABLES, MEMORY_BYTES, false);
                 RocksDB rocks = RocksDB.open(options.options().setDisableAutoCompactions(true), folder.toString())) {
             byte[] end = firstMissingKey(rocks, folder)

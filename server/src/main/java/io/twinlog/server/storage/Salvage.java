@@ -104,7 +104,7 @@ final class Salvage implements AutoCloseable {
         List<Candidate> found = new ArrayList<>();
         for (Path path : paths) {
             try {
-                found.add(inspect(path, kind));
+                found.add(inspect(path, folder, kind));
             } catch (IOException unreadable) {
                 notes.add(path + " cannot be read: " + unreadable.getMessage() + ".");
                 if (kind == StoreKind.LOG) {
@@ -115,7 +115,7 @@ final class Salvage implements AutoCloseable {
         return found;
     }
 
-    private Candidate inspect(Path path, StoreKind kind) throws IOException {
+    private Candidate inspect(Path path, StoreFolder folder, StoreKind kind) throws IOException {
         try {
             opened.add(Database.openToRead(path, kind, memoryBytes));
             opened.getLast().verify();
@@ -125,7 +125,8 @@ final class Salvage implements AutoCloseable {
             }
             return new Candidate(path, new RedoneRows(opened.getLast()), true);
         } catch (DamageException damage) {
-            Database remains = Database.openRemains(path, kind, memoryBytes);
+            Database remains =
+                    Database.openRemains(LogRecords.standInFor(path, folder.newScratch()), kind, memoryBytes);
             opened.add(remains);
             if (kind == StoreKind.TABLES) {
                 remains.verify();

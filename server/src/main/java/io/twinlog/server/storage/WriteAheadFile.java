@@ -1,15 +1,12 @@
 package io.twinlog.server.storage;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
@@ -19,20 +16,14 @@ import org.rocksdb.WriteBatch;
  * harm but the two that a power cut leaves: a file that is short, and sectors of zeros.
  */
 final class WriteAheadFile {
-    private static final int BLOCK = 32 << 10;
-    private static final int SECTOR = 512;
 
-    // A record is a checksum of four bytes, a length of two, a type of one, and the content. It lies in one block.
-    private static final int LENGTH_AT = 4;
-    private static final int TYPE_AT = 6;
-    private static final int HEADER = 7;
-    private static final int CHECKSUM_MASK = 0xa282ead8;
+    private static final int SECTOR = 512;
 
     // Records of these types begin a batch: a sequence number of eight bytes, a count of four, and the first item's
     // kind.
     private static final int WHOLE_BATCH = 1;
     private static final int START_OF_BATCH = 2;
-    private static final int FIRST_ITEM_AT = HEADER + 12;
+    private static final int FIRST_ITEM_AT = LogRecords.HEADER + 12;
     private static final int LOG_DATA = 3;
     /** After the kind comes the item's length, in one byte. */
     private static final int SEAL_AT = FIRST_ITEM_AT + 2;
@@ -50,6 +41,7 @@ final class WriteAheadFile {
     private final byte[] seal;
     private final boolean markIsReliable;
     private Harm first = Harm.NONE;
+    private boolean proven;
 
     private WriteAheadFile(byte[] seal, boolean markIsReliable) {
         this.seal = seal;
@@ -81,22 +73,14 @@ final class WriteAheadFile {
     }
 
     private boolean isDamaged(Path file) throws SuspectFilesException {
-        try (InputStream in = Files.newInputStream(file)) {
-            for (byte[] block = in.readNBytes(BLOCK); block.length > 0; block = in.readNBytes(BLOCK)) {
-                if (showsDamage(ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN))) {
-                    return true;
-                }
-            }
-            return !markIsReliable && first == Harm.GARBLED;
-        } catch (IOException e) {
-            throw new SuspectFilesException(e);
-        }
+        LogRecords.forEachBlock(file, (block, _) -> proven = proven || showsDamage(block));
+        return proven || (!markIsReliable && first == Harm.GARBLED);
     }
 
     private boolean showsDamage(ByteBuffer block) {
-        for (int at = 0; at + HEADER <= block.limit(); ) {
-            int end = at + HEADER + block.getChar(at + LENGTH_AT);
-            if (end > block.limit() || !passesChecksum(block, at, end)) {
+        for (int at = 0; at + LogRecords.HEADER <= block.limit(); ) {
+            int end = LogRecords.endOf(block, at);
+            if (!LogRecords.isSound(block, at)) {
                 first = first == Harm.NONE ? harmOf(block, at, end) : first;
                 at++;
             } else if (first != Harm.NONE && (followsSync(block, at, end) || (!markIsReliable && first == Harm.CUT))) {
@@ -108,14 +92,8 @@ final class WriteAheadFile {
         return false;
     }
 
-    private static boolean passesChecksum(ByteBuffer block, int at, int end) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(block.slice(at + TYPE_AT, end - at - TYPE_AT));
-        return block.getInt(at) == Integer.rotateRight((int) checksum.getValue(), 15) + CHECKSUM_MASK;
-    }
-
     private boolean followsSync(ByteBuffer block, int at, int end) {
-        int type = block.get(at + TYPE_AT);
+        int type = block.get(at + LogRecords.TYPE_AT);
         return (type == WHOLE_BATCH || type == START_OF_BATCH)
                 && at + SEAL_AT + SEAL_BYTES <= end
                 && block.get(at + FIRST_ITEM_AT) == LOG_DATA

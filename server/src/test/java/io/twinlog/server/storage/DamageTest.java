@@ -3,17 +3,22 @@ package io.twinlog.server.storage;
 import static io.twinlog.server.storage.DrivenStore.bytes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.ports.Store;
 import io.twinlog.ports.WriteBatch;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,6 +112,45 @@ class DamageTest {
             log.store.discardSetAside();
             log.put("fresh", "1", true);
             assertThat(data.resolve("log/set-aside")).doesNotExist();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".log", "MANIFEST-"})
+    @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void everyWrongTypeOfARecordIsDamageAndLeavesALogsEarlierEntriesReadable(String name, @TempDir Path standIns)
+            throws IOException {
+        Path wal = writeLog();
+        Files.write(wal, Arrays.copyOf(Files.readAllBytes(wal), (int) syncedBytes));
+        StoreKind kind = name.equals(".log") ? StoreKind.LOG : StoreKind.TABLES;
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
+            tables.put("entry0", "x", true);
+            tables.put("entry1", "x", true);
+        }
+        Path folder = data.resolve(kind.label()).resolve("current");
+        Path file = Folders.list(folder).stream()
+                .filter(path -> path.getFileName().toString().contains(name))
+                .toList()
+                .getLast();
+        ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file)).order(ByteOrder.LITTLE_ENDIAN);
+        int last = 0;
+        for (int at = 0; at < content.limit(); at = LogRecords.endOf(content, at)) {
+            last = at;
+        }
+
+        for (int type = 2; type < 256; type++) {
+            Files.write(
+                    file, content.put(last + LogRecords.TYPE_AT, (byte) type).array());
+
+            assertThatThrownBy(() -> Database.openToRead(folder, kind, 16 << 20).close())
+                    .isInstanceOf(DamageException.class);
+            if (kind == StoreKind.LOG) {
+                Path standIn = LogRecords.standInFor(folder, standIns.resolve("type" + type));
+                try (Database remains = Database.openRemains(standIn, kind, 16 << 20)) {
+                    assertThat(remains.get(List.of(bytes("entry8")), 1).getFirst())
+                            .isPresent();
+                }
+            }
         }
     }
 

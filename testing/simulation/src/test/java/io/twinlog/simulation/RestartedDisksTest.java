@@ -81,6 +81,36 @@ class RestartedDisksTest {
     }
 
     @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aDeclarationKeepsTheMemoryTablesOfAMajorityBesideARestoredDiskThatIsAhead(long seed) {
+        use(SimulatedCluster.start(seed, 5));
+        SimulatedNode restored = cluster.awaitLeader();
+        List<SimulatedNode> followers = cluster.nodesExcept(List.of(restored));
+        List<SimulatedNode> lost = followers.subList(0, 1);
+        List<SimulatedNode> full = followers.subList(1, 4);
+        lost.forEach(SimulatedNode::kill);
+        full.forEach(node -> node.logDisk().setFull(true));
+        var _ = increment(cluster.connect(), "b", DISK);
+        cluster.runFor(SECOND);
+        restored.kill();
+        OldCopies.startRestored(restored);
+        cluster.await("it is up", () -> restored.node().cluster().up());
+        for (SimulatedNode node : full) {
+            node.kill();
+            node.logDisk().setFull(false);
+            node.start();
+            cluster.await("it is up", () -> node.node().cluster().up());
+        }
+        cluster.runFor(3 * SECOND);
+
+        assertThat(cluster.await(cluster.declareLost(full.getFirst(), lost)).done())
+                .isTrue();
+
+        cluster.awaitReady(cluster.nodesExcept(lost));
+        assertThat(read(MEMORY)).isOne();
+    }
+
+    @ParameterizedTest
     @CsvSource({"1,5", "2,5", "3,5", "4,5", "5,7", "6,7", "7,9", "8,9"})
     void aDeclarationGoesOnFromARestoredDiskThatIsAheadOfAMajorityOfUndeclaredCopies(long seed, int seats) {
         use(SimulatedCluster.start(seed, seats));

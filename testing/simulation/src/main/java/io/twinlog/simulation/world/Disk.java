@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The files of one store, which outlive the process, and the state of the device under them. */
@@ -39,6 +40,7 @@ public final class Disk {
     private boolean corrupt;
     private boolean corruptAgain;
     private boolean rotten;
+    private Predicate<byte[]> spoiled = _ -> false;
     private int checkpointPartBytes = 1 << 20;
 
     public Disk(World world) {
@@ -104,6 +106,15 @@ public final class Disk {
     /** Damages a block that is never read here. Only a node that takes a checkpoint of it finds out. */
     public void rot() {
         rotten = true;
+    }
+
+    /** Damages the blocks of these rows. The store finds out when a scan comes to one. */
+    public void spoil(Predicate<byte[]> keys) {
+        spoiled = keys;
+    }
+
+    boolean isSpoiled(byte[] key) {
+        return spoiled.test(key);
     }
 
     public boolean isRotten() {
@@ -187,6 +198,7 @@ public final class Disk {
         corrupt = corruptAgain;
         corruptAgain = false;
         rotten = false;
+        spoiled = _ -> false;
     }
 
     /** Keeps a prefix of the unsynced batches: often none, often all. */

@@ -158,6 +158,10 @@ public final class DiskStore implements Store {
         if (!unreadable) {
             readStep(disk.accessTime(), () -> {
                 T seen = look.get();
+                if (seen instanceof Page page && page.rows().stream().anyMatch(row -> disk.isSpoiled(row.key()))) {
+                    fail(Fault.CORRUPT, "block checksum mismatch");
+                    return;
+                }
                 readStep(disk.accessTime() + extraNanos, () -> task.deliver(() -> done.accept(seen)));
             });
         }

@@ -11,6 +11,8 @@ import io.twinlog.ports.FeatureLevel;
 import io.twinlog.simulation.world.Disk;
 import io.twinlog.simulation.world.DiskStore;
 import io.twinlog.simulation.world.Task;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +78,52 @@ class FailingDisksTest {
             assertThat(all.leader()).isSameAs(leader);
             all.awaitCommits();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aBadOldEntryThatARebuildMeetsCostsNoVoteUntilTheRebuildHasEnded(int seats) {
+        ToyCluster all = withLongLog(seats);
+        all.world.runFor(5 * SECOND);
+        ToyNode leader = all.leader();
+        byte[] old = leader.logDisk.rows().keySet().stream()
+                .skip(leader.logDisk.rows().size() / 2)
+                .findFirst()
+                .orElseThrow();
+        leader.logDisk.spoil(key -> Arrays.equals(key, old));
+
+        for (ToyNode replaced : all.followers().subList(0, seats / 2)) {
+            replaced.kill();
+            List.of(replaced.logDisk, replaced.tableDisk).forEach(Disk::wipe);
+            replaced.start();
+        }
+
+        all.await(
+                "the damaged disk is given up",
+                () -> all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP) > 0,
+                60 * SECOND);
+        all.expectAgreement(all.nodes);
+        assertThat(leader.cluster.status().epoch()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aReplicaLeavesASeatWhoseDiskIsFullUnlessAllAre(int fullDisks) {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode replica = all.addReplica("r1");
+        all.awaitReady(List.of(replica));
+        ToyNode leader = all.leader();
+        String source = replica.cluster.replicaSource();
+        List<ToyNode> inTurn = all.nodes.stream()
+                .sorted(Comparator.comparing(node -> node.host.address().equals(source) ? 0 : node == leader ? 2 : 1))
+                .toList();
+
+        inTurn.subList(0, fullDisks).forEach(node -> node.logDisk.setFull(true));
+        all.world.runFor(10 * SECOND);
+
+        assertThat(inTurn.subList(fullDisks % 3, 3))
+                .extracting(node -> node.host.address())
+                .contains(replica.cluster.replicaSource());
     }
 
     @Test
