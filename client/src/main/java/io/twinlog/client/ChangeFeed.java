@@ -160,7 +160,7 @@ final class ChangeFeed implements Watch.Source {
 
     @Override
     public boolean isPaused() {
-        return awaitsListener;
+        return awaitsListener || reader.awaitsRoom();
     }
 
     @Override

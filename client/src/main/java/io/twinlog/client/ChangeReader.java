@@ -3,6 +3,7 @@ package io.twinlog.client;
 import io.twinlog.client.internal.ColumnNames;
 import io.twinlog.protocol.ChangePage;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
@@ -40,6 +41,9 @@ final class ChangeReader {
     /** The listener's rows may depend on the commits up to here, so it gets a gap if they have gone. */
     private HistoryPosition seen = HistoryPosition.UNKNOWN;
 
+    /** The size of the last page, if that found no room. */
+    private volatile long declinedBytes;
+
     ChangeReader(Calls calls, List<String> tables, List<Value> prefix, Mailbox mailbox, Consumer<WatchEvent> listener) {
         this.calls = calls.inEpoch(0).onAnyNode().regardless();
         this.tables = tables;
@@ -73,13 +77,41 @@ final class ChangeReader {
         notePublished(start, 0);
     }
 
-    /** It is a gap if a reset has moved changes that the listener may or may not have had. */
+    /** Whether it waits for listeners to finish with earlier changes. Any thread may ask. */
+    boolean awaitsRoom() {
+        return declinedBytes > 0;
+    }
+
+    /**
+     * It is a gap if a reset has moved changes that the listener may or may not have had. A page that finds no room is dropped,
+     * with {@link ErrorCode#OVERLOADED}.
+     */
     CompletableFuture<ChangePage> readPage(Version until) {
+        if (awaitsRoom()
+                && !calls.core()
+                        .pages()
+                        .mayAskAgain(declinedBytes, calls.driver().nanoTime())) {
+            return CompletableFuture.failedFuture(noRoom());
+        }
+        declinedBytes = 0;
         return calls.call(new Command.ReadChanges(tables, prefix, through, until, seen))
                 .thenApply(result -> {
                     ChangePage page = ChangePageCodec.decode(result.encoded());
+                    checkRoomFor(page);
                     return mayRepeat(page) ? ChangePage.gapThrough(page.through(), page.seen()) : page;
                 });
+    }
+
+    private void checkRoomFor(ChangePage page) {
+        long bytes = page.heapBytes();
+        if (bytes > 0 && !calls.core().pages().hasRoom(bytes)) {
+            declinedBytes = bytes;
+            throw noRoom();
+        }
+    }
+
+    private static TwinlogException noRoom() {
+        return TwinlogException.of(ErrorCode.OVERLOADED, "listeners have yet to finish with earlier changes");
     }
 
     private boolean mayRepeat(ChangePage page) {
@@ -103,7 +135,11 @@ final class ChangeReader {
     /** Sends a page to the listener, and goes on, on the event thread, once that has dealt with it. */
     void deliver(ChangePage page, Runnable then) {
         take(page);
-        mailbox.execute(() -> calls.driver().execute(then));
+        Runnable release = calls.core().pages().hold(page.heapBytes());
+        mailbox.execute(() -> {
+            release.run();
+            calls.driver().execute(then);
+        });
     }
 
     void take(ChangePage page) {

@@ -16,6 +16,13 @@ public record ChangePage(
     /** Changes of one table, with the columns that it had then. */
     public record Run(Table table, List<Reply.Change> changes) {}
 
+    /** What it takes to hold its changes. */
+    public long heapBytes() {
+        return runs.stream()
+                .mapToLong(run -> Reply.Changes.heapBytes(run.changes))
+                .sum();
+    }
+
     public static ChangePage gapThrough(Version version, HistoryPosition seen) {
         return new ChangePage(true, version, 0, 0, seen, List.of());
     }

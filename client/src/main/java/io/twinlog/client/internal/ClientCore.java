@@ -30,6 +30,7 @@ public final class ClientCore {
     private final Timing timing;
     private final boolean retryRefusals;
     private final Catalog catalog;
+    private final PageQuota pages;
     private final NodeDirectory nodes;
     private final LeaderLocator locator;
     private final LeaderSession session;
@@ -53,6 +54,7 @@ public final class ClientCore {
         this.driver = driver;
         this.retryRefusals = settings.retryRefusals();
         catalog = settings.holdings().catalog();
+        pages = settings.holdings().pages();
         timing = new Timing(driver);
         nodes = new NodeDirectory(driver, timing, settings, new Replies());
         locator = new LeaderLocator(
@@ -77,6 +79,10 @@ public final class ClientCore {
 
     public Timing timing() {
         return timing;
+    }
+
+    public PageQuota pages() {
+        return pages;
     }
 
     public Catalog catalog() {

@@ -10,6 +10,7 @@ import io.twinlog.transactions.diskrows.DiskReader;
 import io.twinlog.transactions.diskrows.DiskRows;
 import io.twinlog.transactions.diskrows.FetchRequest;
 import io.twinlog.transactions.diskrows.FetchResult;
+import io.twinlog.transactions.diskrows.RowsInTransit;
 import io.twinlog.transactions.diskrows.StoreReader;
 import io.twinlog.transactions.state.DiskState;
 import io.twinlog.transactions.state.Quarantine;
@@ -24,7 +25,11 @@ import java.util.function.Supplier;
  * replica the node that feeds it.
  */
 final class DiskSource implements DiskReader {
+    /** An answer is copied as it is sent, so a replica gets less at a time than a call of this node. */
+    private static final long REPLICA_ANSWER_BYTES = 2 << 20;
+
     private final Logs logs;
+    private final RowsInTransit inTransit;
     private final Clock clock;
     private final FollowerReads followers;
     private final StoreReader store;
@@ -41,6 +46,7 @@ final class DiskSource implements DiskReader {
             Supplier<Quarantine> quarantine) {
         this.quarantine = quarantine;
         this.logs = logs;
+        this.inTransit = rows.inTransit();
         this.clock = clock;
         this.followers = new FollowerReads(
                 logs,
@@ -77,7 +83,18 @@ final class DiskSource implements DiskReader {
         long deadline = clock.nowNanos() + TimeUnit.MILLISECONDS.toNanos(Limits.READ_PATIENCE_MS);
         List<FetchRequest> wanted = question.readList(FetchRequest::read);
         long maxBytes = question.hasRemaining() ? question.readVarLong() : Long.MAX_VALUE;
-        fetch(wanted, () -> clock.nowNanos() > deadline, found -> reply.accept(encode(found, maxBytes)));
+        Asker peer = new Asker() {
+            @Override
+            public boolean isAbandoned() {
+                return clock.nowNanos() > deadline;
+            }
+
+            @Override
+            public long mostBytes() {
+                return Math.min(maxBytes, REPLICA_ANSWER_BYTES);
+            }
+        };
+        fetch(wanted, peer, found -> reply.accept(encode(found, maxBytes)));
     }
 
     private byte[] encode(List<FetchResult> found, long maxBytes) {
@@ -96,6 +113,8 @@ final class DiskSource implements DiskReader {
     /** Starts the reads that wait for the table store. */
     void poll() {
         followers.giveUpOnLateAnswers();
-        store.poll();
+        if (!inTransit.isFull()) {
+            store.poll();
+        }
     }
 }

@@ -41,6 +41,7 @@ final class Intake {
     private static final int MOST_PASSED = 1024;
 
     private static final Failure OVER_RATE = ErrorCode.OVERLOADED.failure("the credential is at the cap on its rate");
+    private static final Failure TOO_MANY_RENEWALS = ErrorCode.OVERLOADED.failure("too many renewals at once");
     private static final Failure TOO_LATE = ErrorCode.TIMED_OUT.failure("its time ran out before it could run");
     /** A call that has waited this long for its turn shows that more is asked for than the cluster can do. */
     private static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -140,7 +141,11 @@ final class Intake {
             Call call = worker.newCall(session);
             call.read(session, frame, new ByteSource(in.array(), start, in.position() - start), frame.arrivedNanos);
             call.binding = binding;
-            var _ = dispatch(call);
+            if (session.link().hasRoomOutOfTurn()) {
+                var _ = dispatch(call);
+            } else {
+                refuse(call, TOO_MANY_RENEWALS);
+            }
         }
         worker.screened.clear();
     }
@@ -250,7 +255,7 @@ final class Intake {
         if (request instanceof Request.SentAt sent) {
             sentAtNanos = TimeUnit.MICROSECONDS.toNanos(sent.nodeMicros());
         } else if (request instanceof Request.Attach || request instanceof Request.Unwatch) {
-            session.link().hand(request, 0);
+            session.link().hand(request);
         }
         return true;
     }

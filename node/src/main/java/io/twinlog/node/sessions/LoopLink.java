@@ -1,13 +1,18 @@
 package io.twinlog.node.sessions;
 
 import io.twinlog.ports.Access;
+import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
 import io.twinlog.transactions.admission.ClientConnection;
 import io.twinlog.transactions.admission.MemoryPool;
 import io.twinlog.transactions.admission.SessionBinding;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Carries a session's requests to the loop, and the loop's replies back. Both are charged to it on the way. */
 final class LoopLink implements ClientConnection {
@@ -16,12 +21,19 @@ final class LoopLink implements ClientConnection {
 
     private static final int MESSAGE_BYTES = 128;
     private static final long SEQUENCE_BYTES = 24;
+    /** A request's objects, and the tasks that carry it. */
+    private static final long REQUEST_BYTES = 320;
+    /** What a name or value of a list takes once it is decoded, beside its content. */
+    private static final long ITEM_BYTES = 64;
 
     private final Session session;
     private final Worker worker;
     private final WorkerGroup place;
     private final Access access;
     private final AtomicInteger inTransit = new AtomicInteger();
+    private final AtomicLong bytesInTransit = new AtomicLong();
+    /** The confirmation that the loop has yet to take. */
+    private final AtomicReference<Request.@Nullable Confirm> confirmation = new AtomicReference<>();
 
     /** The resent calls that the loop is looking up. Only the worker uses it. */
     private int lookUps;
@@ -40,8 +52,17 @@ final class LoopLink implements ClientConnection {
         return access;
     }
 
+    /** Whether further requests must stay encoded. Each session may have one on its way, however full the pool is. */
     boolean isFull() {
-        return inTransit.get() >= MOST_IN_TRANSIT;
+        int count = inTransit.get();
+        return count >= MOST_IN_TRANSIT
+                || (count > 0 && bytesInTransit.get() > place.budget.requests().freeBytes());
+    }
+
+    /** Whether a request may go ahead of those in the inbox. */
+    boolean hasRoomOutOfTurn() {
+        MemoryPool pool = place.budget.requests();
+        return bytesInTransit.get() < Math.max(pool.grainBytes(), pool.freeBytes() + pool.capacityBytes() / 2);
     }
 
     boolean hasLookUps() {
@@ -63,8 +84,27 @@ final class LoopLink implements ClientConnection {
         });
     }
 
-    void hand(Request request, int bytes) {
-        Runnable onTaken = charge(bytes);
+    /** A confirmation covers all earlier ones, so it takes the place of one that is still on its way. */
+    void confirm(Request.Confirm confirm) {
+        session.requests.add(weigh(confirm));
+        Request.Confirm replaced = confirmation.getAndSet(confirm);
+        if (replaced != null) {
+            session.requests.add(-weigh(replaced));
+            return;
+        }
+        place.threads.onLoop(() -> {
+            Request.Confirm latest = Objects.requireNonNull(confirmation.getAndSet(null));
+            session.requests.add(-weigh(latest));
+            worker.loopRequests.onRequest(this, latest);
+        });
+    }
+
+    private static long weigh(Request.Confirm confirm) {
+        return MESSAGE_BYTES + (long) Long.BYTES * confirm.except().length;
+    }
+
+    void hand(Request request) {
+        Runnable onTaken = charge(0);
         place.threads.onLoop(() -> {
             onTaken.run();
             worker.loopRequests.onRequest(this, request);
@@ -72,7 +112,9 @@ final class LoopLink implements ClientConnection {
     }
 
     void hand(Call call, Request.Call request) {
-        HandedCall handed = new HandedCall(request, call.binding, call.deadlineNanos, charge(call.encoded.bytes()));
+        // Decoded text can take two bytes for each that was sent.
+        Runnable onTaken = charge(2L * call.encoded.bytes() + ITEM_BYTES * itemsOf(request.command()));
+        HandedCall handed = new HandedCall(request, call.binding, call.deadlineNanos, onTaken);
         place.threads.onLoop(() -> {
             if (!worker.loopRequests.onCall(this, handed)) {
                 handed.onTaken().run();
@@ -80,11 +122,25 @@ final class LoopLink implements ClientConnection {
         });
     }
 
-    private Runnable charge(long bytes) {
+    private static int itemsOf(Command command) {
+        return switch (command) {
+            case Command.Watch watch -> watch.prefix().size();
+            case Command.ReadChanges read ->
+                read.tables().size() + read.prefix().size();
+            case Command.ReadPastTables read ->
+                read.tableIds().size() + read.names().size();
+            default -> 0;
+        };
+    }
+
+    private Runnable charge(long contentBytes) {
+        long bytes = REQUEST_BYTES + contentBytes;
         inTransit.incrementAndGet();
-        session.requests.add(MESSAGE_BYTES + bytes);
+        bytesInTransit.addAndGet(bytes);
+        session.requests.add(bytes);
         return () -> {
-            session.requests.add(-MESSAGE_BYTES - bytes);
+            session.requests.add(-bytes);
+            bytesInTransit.addAndGet(-bytes);
             inTransit.decrementAndGet();
         };
     }

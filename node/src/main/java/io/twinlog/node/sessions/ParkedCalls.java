@@ -7,6 +7,7 @@ import io.twinlog.transactions.admission.AdmissionQueue;
 import io.twinlog.transactions.diskrows.FetchRequest;
 import io.twinlog.transactions.diskrows.FetchResult;
 import io.twinlog.transactions.diskrows.FetchedRows;
+import io.twinlog.transactions.diskrows.RowsInTransit;
 import io.twinlog.transactions.execute.Operation;
 import io.twinlog.transactions.locks.LockOwner;
 import io.twinlog.transactions.state.MemoryState;
@@ -209,7 +210,15 @@ final class ParkedCalls {
                 if (operation != null) {
                     operation.onFetched(found);
                 }
-                worker.execute(() -> onRows(ticket, fetched, found));
+                RowsInTransit inTransit = place.diskRows.inTransit();
+                long bytes = inTransit.add(found);
+                worker.execute(() -> {
+                    if (inTransit.remove(bytes)) {
+                        // The loop's next pass lets the disk go on.
+                        place.threads.onLoop(() -> {});
+                    }
+                    onRows(ticket, fetched, found);
+                });
             };
             place.threads.onLoop(() -> worker.loopRequests.fetch(missed, fetched, done));
         }

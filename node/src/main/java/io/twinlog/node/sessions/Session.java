@@ -196,10 +196,10 @@ public final class Session {
         switch (request) {
             case Request.Confirm confirm -> {
                 intake.noteConfirmed(confirm);
-                loop.hand(confirm, Long.BYTES * confirm.except().length);
+                loop.confirm(confirm);
             }
             case Request.Goodbye _ -> {
-                loop.hand(request, 0);
+                loop.hand(request);
                 close(true);
             }
             case Request.Hello _ -> throw new MalformedException("a connection has only one hello");
@@ -217,7 +217,7 @@ public final class Session {
         try {
             link = new LoopLink(this, authenticator.admit(hello.token(), this::onRevoked));
             identify(link.access());
-            link.hand(hello, 0);
+            link.hand(hello);
         } catch (Failure failure) {
             outbox.send(new Reply.Rejected(failure.code(), failure.getMessage()));
             close(true);

@@ -56,14 +56,14 @@ final class Delivery {
                 schema().withId(watched.id()),
                 () -> Objects.requireNonNullElse(past().droppedAfter(last, watched.name()), watched));
         Table shown = shown(Objects.requireNonNullElse(past().at(last, latest.id()), latest), latest);
-        List<Reply.Change> changes = redacted(batch, latest, schema());
+        // Redaction copies the rows, so it is left until a connection has room for them.
+        List<Reply.Change> changes = new ArrayList<>(0);
         Map<Integer, byte[]> encodings = new HashMap<>();
-        address(watches, changes).forEach((to, sharers) -> {
-            List<Reply.Change> fresh = changes.subList(to.skipped, changes.size());
+        address(watches, batch).forEach((to, sharers) -> {
             List<Long> sequences = new ArrayList<>();
             for (WatchStream watch : sharers) {
                 if (to.connection.congested()) {
-                    watch.position = fresh.getFirst().position() - 1;
+                    watch.position = batch.get(to.skipped).position() - 1;
                     onCongested.accept(watch);
                 } else {
                     name(watch, shown);
@@ -73,7 +73,10 @@ final class Delivery {
             }
             if (sequences.isEmpty()) {
                 return;
+            } else if (changes.isEmpty()) {
+                changes.addAll(redacted(batch, latest, schema()));
             }
+            List<Reply.Change> fresh = changes.subList(to.skipped, changes.size());
             if (to.only != null) {
                 List<Reply.Change> readable = to.connection.protocolVersion() >= Wire.RELEASE_0_6_VERSION
                         ? fresh
@@ -90,10 +93,7 @@ final class Delivery {
     private static Map<Address, List<WatchStream>> address(List<WatchStream> watches, List<Reply.Change> changes) {
         Map<Address, List<WatchStream>> addresses = new LinkedHashMap<>();
         for (WatchStream watch : watches) {
-            int skipped = 0;
-            while (skipped < changes.size() && changes.get(skipped).position() <= watch.position) {
-                skipped++;
-            }
+            int skipped = countThrough(changes, watch.position);
             if (skipped < changes.size()) {
                 boolean shares = watches.size() > 1 && watch.connection.protocolVersion() >= Wire.RELEASE_0_6_VERSION;
                 Address address = new Address(watch.connection, skipped, shares ? null : watch);
@@ -101,6 +101,20 @@ final class Delivery {
             }
         }
         return addresses;
+    }
+
+    /** How many of the changes are at this position or before it. */
+    private static int countThrough(List<Reply.Change> changes, long position) {
+        int low = 0;
+        for (int high = changes.getFirst().position() > position ? 0 : changes.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (changes.get(middle).position() <= position) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     private static void name(WatchStream watch, Table shown) {

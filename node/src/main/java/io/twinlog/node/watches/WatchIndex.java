@@ -32,9 +32,11 @@ final class WatchIndex {
      * @param invalidated the position of the last {@link Invalidation} of each kind of table
      */
     record News(
-            Map<WatchGroup, List<Reply.Change>> changes,
-            List<Alteration> alterations,
-            Map<Storage, Long> invalidated) {}
+            Map<WatchGroup, List<Reply.Change>> changes, List<Alteration> alterations, Map<Storage, Long> invalidated) {
+        private void add(WatchGroup group, Reply.Change change) {
+            changes.computeIfAbsent(group, _ -> new ArrayList<>()).add(change);
+        }
+    }
 
     /** A change of the schema. The name is empty unless it drops a table. */
     record Alteration(long position, String droppedTable) {}
@@ -157,14 +159,12 @@ final class WatchIndex {
     private static void collect(MemoryEntry record, Writes write, Decoder decoder, Prefixes prefixes, News news) {
         byte[] array = write.array();
         int start = write.keyOffset();
-        Reply.Change change = null;
         for (int end = start; ; end = Keys.columnEnd(array, end)) {
             WatchGroup group = prefixes.groupsOfLength.get(end - start) > 0
                     ? prefixes.groups.get(new Prefix(array, start, end))
                     : null;
             if (group != null) {
-                change = change == null ? decoder.decode(record, write) : change;
-                news.changes.computeIfAbsent(group, _ -> new ArrayList<>()).add(change);
+                news.add(group, decoder.decode(record, write));
             }
             if (end - start == write.keyLength()) {
                 return;
@@ -179,14 +179,20 @@ final class WatchIndex {
         if (length == Writes.NONE) {
             return;
         }
-        prefixes.ofReplaced.forEachInt((column, groups) -> {
-            int start = StoredRow.columnStartIfAny(old.array(), old.position(), length, column);
-            WatchGroup group =
-                    start < 0 ? null : groups.get(new Prefix(old.array(), start, Values.end(old.array(), start)));
-            if (group != null) {
-                news.changes.computeIfAbsent(group, _ -> new ArrayList<>()).add(decoder.decode(record, write));
+        byte[] array = old.array();
+        int start = StoredRow.columnStart(array, old.position(), 0);
+        for (int column = 0, left = prefixes.ofReplaced.size(); left > 0 && start < old.position() + length; column++) {
+            int end = Values.end(array, start);
+            Map<Prefix, WatchGroup> groups = prefixes.ofReplaced.get(column);
+            if (groups != null) {
+                left--;
+                WatchGroup group = groups.get(new Prefix(array, start, end));
+                if (group != null) {
+                    news.add(group, decoder.decode(record, write));
+                }
             }
-        });
+            start = end;
+        }
     }
 
     /** Pairs an entry's writes with the rows that they replaced, which it reads only as far as it must. */
@@ -196,6 +202,9 @@ final class WatchIndex {
 
         private final Supplier<OldRows> source;
         private @Nullable OldRows oldRows;
+        /** The present write, once it is decoded. All of its watches share it. */
+        private Reply.@Nullable Change change;
+
         private int image;
         private int imagesRead;
 
@@ -206,12 +215,16 @@ final class WatchIndex {
         /** Follows every write, decoded or not. */
         void pass(Writes write) {
             image += write.onDisk() ? 0 : 1;
+            change = null;
         }
 
         Reply.Change decode(MemoryEntry record, Writes write) {
+            if (change != null) {
+                return change;
+            }
             byte[] oldValue = write.oldValue(write.onDisk() ? NO_OLD_ROWS : oldImage());
             byte[] value = write.value();
-            return new Reply.Change(
+            change = new Reply.Change(
                     record.position(),
                     write.key(),
                     oldValue,
@@ -219,6 +232,7 @@ final class WatchIndex {
                     value == null ? record.deleteCause() : null,
                     record.timeMillis(),
                     record.timeMillis() == 0 ? 0 : record.diskIndex());
+            return change;
         }
 
         /** The present write's old row, after its length. */

@@ -4,7 +4,6 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.ChangePage;
 import io.twinlog.protocol.HistoryPosition;
-import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import java.util.List;
@@ -16,9 +15,7 @@ public final class ChangePageCodec {
     public static byte[] encode(ChangePage page) {
         List<Table> tables =
                 page.runs().stream().map(ChangePage.Run::table).distinct().toList();
-        long bytes = page.runs().stream()
-                .mapToLong(run -> Reply.Changes.heapBytes(run.changes()))
-                .sum();
+        long bytes = page.heapBytes();
         ByteSink out = new ByteSink(Math.toIntExact(bytes + bytes / 8))
                 .writeList(tables, Table::write)
                 .writeBoolean(page.isGap());

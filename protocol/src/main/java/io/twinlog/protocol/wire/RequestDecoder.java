@@ -11,7 +11,10 @@ import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
+import java.util.List;
+import java.util.function.Function;
 
 /** Reads a client's messages, trusting nothing in them. Each method throws {@link MalformedException} for bad bytes. */
 public final class RequestDecoder {
@@ -85,6 +88,16 @@ public final class RequestDecoder {
         return new Request.Confirm(below, except);
     }
 
+    /** A short item takes thirty times as much once it is decoded, so the count is checked first. */
+    private static <T> List<T> list(ByteSource in, Function<ByteSource, T> reader, int limit, String what) {
+        Failure.checkLimit(new ByteSource(in.array(), in.position(), in.remaining()).readVarInt(), limit, what);
+        return in.readList(reader);
+    }
+
+    private static List<Value> prefix(ByteSource in) {
+        return list(in, ProgramDecoder::literal, Limits.COLUMNS, "values in a prefix");
+    }
+
     static Command plainCommand(int tag, ByteSource in) {
         return switch (tag) {
             case Tags.CREATE_TABLE -> new Command.CreateTable(TableDefinition.read(in));
@@ -98,17 +111,16 @@ public final class RequestDecoder {
             case Tags.RENEW_LEASE -> new Command.RenewLease(new LeaseId(Version.read(in)));
             case Tags.END_LEASE -> new Command.EndLease(new LeaseId(Version.read(in)));
             case Tags.WATCH ->
-                new Command.Watch(
-                        in.readString(),
-                        in.readList(ProgramDecoder::literal),
-                        in.readBoolean() ? Version.read(in) : null);
+                new Command.Watch(in.readString(), prefix(in), in.readBoolean() ? Version.read(in) : null);
             case Tags.READ_PAST_TABLES ->
                 new Command.ReadPastTables(
-                        Version.read(in), in.readList(ByteSource::readVarInt), in.readList(ByteSource::readString));
+                        Version.read(in),
+                        list(in, ByteSource::readVarInt, Limits.TABLES, "tables in a request"),
+                        list(in, ByteSource::readString, Limits.TABLES, "tables in a request"));
             case Tags.READ_CHANGES ->
                 new Command.ReadChanges(
-                        in.readList(ByteSource::readString),
-                        in.readList(ProgramDecoder::literal),
+                        list(in, ByteSource::readString, Limits.TABLES_PER_WATCH, "tables in a watch"),
+                        prefix(in),
                         Version.read(in),
                         Version.read(in),
                         HistoryPosition.read(in));

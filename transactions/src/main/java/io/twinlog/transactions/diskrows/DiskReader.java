@@ -9,6 +9,11 @@ public interface DiskReader {
     interface Asker {
         boolean isAbandoned();
 
+        /** A fetch stops about here. Its request runs again with what has come, and asks for the rest. */
+        default long mostBytes() {
+            return 8 << 20;
+        }
+
         /** Credentials take turns at the disk. */
         default String credential() {
             return "";

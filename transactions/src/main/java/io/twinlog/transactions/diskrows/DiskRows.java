@@ -55,6 +55,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     private final PrefixCache prefixes;
     private final AbsentKeys absentKeys;
     private final WritePins holds = new WritePins();
+    private final RowsInTransit inTransit = new RowsInTransit();
     private final RowCache cache;
     private final RecentWrites recent;
     private long cacheBytes;
@@ -91,6 +92,10 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         this.recent = new RecentWrites(store, maxRecentBytes);
         this.cacheBytes = cacheBytes;
         this.maxRecentBytes = maxRecentBytes;
+    }
+
+    public RowsInTransit inTransit() {
+        return inTransit;
     }
 
     /** Makes a reader for one more thread. */

@@ -39,9 +39,9 @@ public final class StoreReader implements DiskReader {
     private static final int LONG_READS_IN_FLIGHT = 4;
     private static final int KEYS_PER_READ = 16;
     private static final int MAX_QUEUED = 1 << 18;
-    private static final int BYTES_PER_GET = 256 << 10;
-    /** A fetch stops about here. Its request runs again with what has come, and asks for the rest. */
-    private static final int BYTES_PER_FETCH = 8 << 20;
+
+    /** Any read but a long scan ends with the row that reaches this. That bounds what the reads in flight can bring. */
+    private static final int BYTES_PER_READ = 256 << 10;
     /** Past this in all unfinished fetches together, each stops as soon as it has something. */
     private static final int UNFINISHED_BYTES = 16 << 20;
 
@@ -67,7 +67,9 @@ public final class StoreReader implements DiskReader {
         final List<FetchResult> found = new ArrayList<>();
         final Asker asker;
         final Consumer<List<FetchResult>> done;
+        /** The items that it still waits for. Zero once it has ended, though some may be queued or in flight. */
         int left;
+
         long bytes;
 
         Fetch(int left, Asker asker, Consumer<List<FetchResult>> done) {
@@ -85,7 +87,7 @@ public final class StoreReader implements DiskReader {
         }
 
         boolean isAnsweredByTrial(Store.Page page) {
-            return !page.more() || trialRows(wanted) == wanted.rows();
+            return !page.more() || page.rows().size() >= wanted.rows();
         }
     }
 
@@ -180,7 +182,7 @@ public final class StoreReader implements DiskReader {
         return wanted.rows() <= SHORT_FETCH_ROWS ? wanted.rows() : TRIAL_ROWS;
     }
 
-    /** Starts the reads that were asked for in this pass. */
+    /** Starts the reads that were asked for. While it is not called, no more are begun. */
     public void poll() {
         if (loads != state.loads()) {
             loads = state.loads();
@@ -278,7 +280,7 @@ public final class StoreReader implements DiskReader {
 
     private void tryShortScan(Item item, byte[] to) {
         Read read = new Read(shortFetches, List.of(item));
-        store.scanBriefly(item.wanted.from(), to, trialRows(item.wanted), Limits.SCAN_BYTES, page -> {
+        store.scanBriefly(item.wanted.from(), to, trialRows(item.wanted), BYTES_PER_READ, page -> {
             if (page.filter(item::isAnsweredByTrial).isPresent()) {
                 read.end(List.of(page.get()));
             } else if (shortFetches.inFlight.remove(read)) {
@@ -292,7 +294,7 @@ public final class StoreReader implements DiskReader {
         List<byte[]> keys = new ArrayList<>(items.size());
         items.forEach(item -> keys.add(item.wanted.from()));
         Read read = new Read(line, items);
-        store.getLeading(keys, BYTES_PER_GET, values -> {
+        store.getLeading(keys, BYTES_PER_READ, values -> {
             List<Store.Page> pages = new ArrayList<>(keys.size());
             for (int i = 0; i < values.size(); i++) {
                 byte[] value = values.get(i).orElse(null);
@@ -304,20 +306,28 @@ public final class StoreReader implements DiskReader {
     }
 
     private boolean needsMore(Fetch fetch) {
-        return fetch.bytes <= (unfinishedBytes > UNFINISHED_BYTES ? 0 : BYTES_PER_FETCH) && !fetch.asker.isAbandoned();
+        return fetch.left > 0
+                && fetch.bytes <= (unfinishedBytes > UNFINISHED_BYTES ? 0 : fetch.asker.mostBytes())
+                && !fetch.asker.isAbandoned();
     }
 
-    /** Ends one item of the fetch. */
+    /** Ends one item of the fetch. One that has enough ends at once, or it would hold its rows while other items wait. */
     private void finish(Fetch fetch, @Nullable FetchResult found) {
-        if (found != null) {
+        if (fetch.left == 0) {
+            return;
+        } else if (found != null) {
             long bytes = found.bytes();
             fetch.found.add(found);
             fetch.bytes += bytes;
             unfinishedBytes += bytes;
         }
-        if (--fetch.left == 0) {
+        fetch.left--;
+        if (!needsMore(fetch)) {
+            fetch.left = 0;
             unfinishedBytes -= fetch.bytes;
-            fetch.done.accept(fetch.found);
+            List<FetchResult> all = List.copyOf(fetch.found);
+            fetch.found.clear();
+            fetch.done.accept(all);
         }
     }
 

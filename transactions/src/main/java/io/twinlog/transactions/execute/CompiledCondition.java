@@ -3,11 +3,13 @@ package io.twinlog.transactions.execute;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.program.Condition;
-import java.math.BigDecimal;
 import java.util.Arrays;
 
 /** A compiled {@link Condition}. */
 sealed interface CompiledCondition {
+    /** A filter is tested for each row, so each of its terms counts as the comparing of a number, whatever it does. */
+    int TERM_BYTES = Long.BYTES;
+
     record Found(int step) implements CompiledCondition {}
 
     record Not(CompiledCondition inner) implements CompiledCondition {}
@@ -43,6 +45,7 @@ sealed interface CompiledCondition {
 
     /** Tests of the class cost less than a call through the interface. */
     static boolean holds(CompiledCondition check, CallFrame frame) {
+        frame.examine(TERM_BYTES);
         if (check instanceof Found found) {
             return frame.hasFound(found.step);
         } else if (check instanceof Compare compare) {
@@ -78,7 +81,10 @@ sealed interface CompiledCondition {
         }
         if (isNumber(aTag) && isNumber(bTag)) {
             int rounded = Double.compare(Operand.Sum.toDouble(frame, a) + 0.0, Operand.Sum.toDouble(frame, b) + 0.0);
-            return rounded != 0 || aTag == bTag ? rounded : exactly(array, a).compareTo(exactly(array, b));
+            if (rounded != 0 || aTag == bTag) {
+                return rounded;
+            }
+            return aTag == Values.INT64 ? toItsDouble(Values.bits(array, a)) : -toItsDouble(Values.bits(array, b));
         }
         boolean emptyBytes =
                 (a == CallFrame.EMPTY && bTag == Values.BYTES) || (b == CallFrame.EMPTY && aTag == Values.BYTES);
@@ -101,9 +107,9 @@ sealed interface CompiledCondition {
         return tag == Values.INT64 || tag == Values.DOUBLE;
     }
 
-    /** Above 2^53 many an int64 rounds to the same double. */
-    private static BigDecimal exactly(byte[] array, int offset) {
-        long bits = Values.bits(array, offset);
-        return array[offset] == Values.INT64 ? BigDecimal.valueOf(bits) : new BigDecimal(Double.longBitsToDouble(bits));
+    /** The order of an int64 and the double that it rounds to. Above 2^53 they may differ. */
+    private static int toItsDouble(long number) {
+        double rounded = (double) number;
+        return rounded >= 0x1p63 ? -1 : Long.compare(number, (long) rounded);
     }
 }

@@ -177,6 +177,7 @@ sealed interface Operand {
                         "cannot join " + Values.typeName(frame.tag(a)) + " and " + Values.typeName(frame.tag(b)));
             }
             if (tag == Values.NULL) {
+                frame.examine(CompiledCondition.TERM_BYTES);
                 return CallFrame.EMPTY;
             }
             byte[] array = frame.memory.array();

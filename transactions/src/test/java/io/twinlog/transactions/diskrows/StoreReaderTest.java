@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +31,7 @@ class StoreReaderTest {
     private final Deque<Get> gets = new ArrayDeque<>();
     private final DiskState state = new DiskState();
     private long now;
+    private long askedBytes;
     private StoreReader reader;
 
     @BeforeEach
@@ -37,6 +39,10 @@ class StoreReaderTest {
     void open() {
         Store store = (Store) Proxy.newProxyInstance(
                 Store.class.getClassLoader(), new Class<?>[] {Store.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("scanBriefly")) {
+                        askedBytes += (int) arguments[3];
+                        return null;
+                    }
                     assertThat(method.getName()).isEqualTo("getLeading");
                     gets.add(new Get((List<byte[]>) arguments[0], (Consumer<List<Optional<byte[]>>>) arguments[2]));
                     return null;
@@ -76,6 +82,30 @@ class StoreReaderTest {
 
         assertThat(found).hasSize(1);
         assertThat(found.getFirst().page().rows().getFirst().value()).containsExactly(2);
+    }
+
+    private static FetchRequest scanOf(int prefix) {
+        return new FetchRequest(new byte[] {(byte) prefix}, new byte[] {(byte) (prefix + 1)}, 10);
+    }
+
+    @Test
+    void theScansInFlightAskForLittle() {
+        reader.fetch(IntStream.range(0, 40).mapToObj(StoreReaderTest::scanOf).toList(), () -> false, _ -> {});
+        reader.poll();
+
+        assertThat(askedBytes).isBetween(1L, 8L << 20);
+    }
+
+    @Test
+    void fetchesDoNotPileUpRowsWhileTheyWaitForTheirScans() {
+        List<FetchResult> delivered = new ArrayList<>();
+        for (int i = 0; i < 30; i++) {
+            reader.fetch(List.of(new FetchRequest(new byte[] {1}, null, 1), scanOf(2)), () -> false, delivered::addAll);
+            reader.poll();
+            gets.removeFirst().done.accept(List.of(Optional.of(new byte[1 << 20])));
+        }
+
+        assertThat(delivered).hasSizeGreaterThanOrEqualTo(30 - 16);
     }
 
     @ParameterizedTest

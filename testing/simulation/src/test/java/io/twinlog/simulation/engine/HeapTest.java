@@ -28,18 +28,22 @@ import org.junit.jupiter.api.Test;
 /** Small legal calls that could each fill a node's heap. The simulator has one thread, so its allocations are the nodes'. */
 class HeapTest extends EngineScenario {
     private static final long MEGABYTE = 1 << 20;
+    private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private static final String LONG_TEXT = "k".repeat(8000);
 
-    private static long liveBytes() {
+    static long liveBytes() {
         ManagementFactory.getMemoryMXBean().gc();
         return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }
 
-    private static long allocatedBy(Runnable action) {
-        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-        long before = threads.getCurrentThreadAllocatedBytes();
+    static long allocatedBytes() {
+        return THREADS.getCurrentThreadAllocatedBytes();
+    }
+
+    static long allocatedBy(Runnable action) {
+        long before = allocatedBytes();
         action.run();
-        return threads.getCurrentThreadAllocatedBytes() - before;
+        return allocatedBytes() - before;
     }
 
     static long keptBy(Runnable action) {
