@@ -64,7 +64,7 @@ Discarding a stale session at once would have every broker watch every first con
 | `beforeCreateConsumer`, `beforeCreateQueue` | They do not say who asks |
 | `afterCreateConsumer` | The consumer can already receive |
 
-Every session asks its own `SecurityStore` before each of these, so the plugin wraps that field. It is one more private field. Ending subscriptions and discarding sessions use public methods.
+Every session asks its own `SecurityStore` before each of these, so the plugin wrapped that field. It now [replaces the broker's own store](bugs/openwire-and-mirrors-pass-by-permissions.md). Ending subscriptions and discarding sessions use public methods.
 
 ## Users that Twinlog does not know
 

@@ -8,6 +8,6 @@
 **Fix.** It must be durable and declared, and have the definition's address, routing type, filter and exclusiveness. Otherwise it is replaced once it has no messages and no consumers, and the broker logs that it differs.
 A recorded deletion also leaves a later queue alone if that is not durable.
 
-**Cost.** A broker cannot tell at its start whether it missed a definition or had an update of its own. So an update of those four lasts only until then.
+**Cost.** An update of those four lasted only until the broker's next start, which [a later fix](a-deleted-shared-queue-comes-back.md) ended.
 
 **Tests.** `aBrokerThatMissedADeletionTakesTheNextDefinition` and `theEndOfAnAutoCreatedQueueLeavesTheSharedOneOfItsName`, in `FleetRulesTest`.

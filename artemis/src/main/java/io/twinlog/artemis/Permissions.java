@@ -2,12 +2,15 @@ package io.twinlog.artemis;
 
 import io.twinlog.broker.Login;
 import io.twinlog.broker.policy.Rights;
+import io.twinlog.broker.policy.TopicFilter;
+import java.util.List;
 import java.util.Set;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.Message;
 import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.core.config.WildcardConfiguration;
+import org.apache.activemq.artemis.core.postoffice.QueueBinding;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
 import org.apache.activemq.artemis.core.security.CheckType;
@@ -30,8 +33,57 @@ record Permissions(ActiveMQServer server) {
             CheckType.DELETE_DURABLE_QUEUE,
             CheckType.DELETE_NON_DURABLE_QUEUE);
 
+    /** An address that nobody may use. */
+    static final SimpleString FORBIDDEN = SimpleString.of("$twinlog-forbidden");
+
+    /** What the address of an AMQP mirror's link begins with. */
+    private static final SimpleString MIRROR = SimpleString.of("$ACTIVEMQ_ARTEMIS_MIRROR");
+
+    private static final String OPENWIRE = "OPENWIRE";
+
+    /** An OpenWire client subscribes to these as it connects, to learn which temporary destinations exist. */
+    private static final Set<SimpleString> ADVISORIES =
+            Set.of(SimpleString.of("ActiveMQ.Advisory.TempQueue"), SimpleString.of("ActiveMQ.Advisory.TempTopic"));
+
+    private static final Set<CheckType> TO_LISTEN =
+            Set.of(CheckType.CREATE_ADDRESS, CheckType.CREATE_NON_DURABLE_QUEUE, CheckType.CONSUME);
+
     /** @param queue the one that the action is on, if any */
-    void require(Rights rights, CheckType action, SimpleString address, @Nullable SimpleString queue)
+    void require(
+            RemotingConnection client,
+            Rights rights,
+            CheckType action,
+            SimpleString address,
+            @Nullable SimpleString queue)
+            throws ActiveMQSecurityException {
+        if (client instanceof MQTTConnection mqtt && queue != null) {
+            requireOfMqtt(mqtt, rights, action, address, queue);
+        } else if (!(TO_LISTEN.contains(action) && isAdvisory(client.getProtocolName(), address))
+                || (queue != null && SubscriptionName.of(queue).isPresent())) {
+            require(rights, action, address, queue);
+        }
+    }
+
+    private static boolean isAdvisory(String protocol, SimpleString address) {
+        return OPENWIRE.equals(protocol) && ADVISORIES.contains(address);
+    }
+
+    private void requireOfMqtt(
+            MQTTConnection client, Rights rights, CheckType action, SimpleString address, SimpleString queue)
+            throws ActiveMQSecurityException {
+        // It can delete only the queues of its own subscriptions.
+        if (action == CheckType.DELETE_DURABLE_QUEUE || action == CheckType.DELETE_NON_DURABLE_QUEUE) {
+            return;
+        }
+        require(rights, action, address, queue);
+        if (action == CheckType.SEND) {
+            requireQueueOnAddress(rights, address, queue);
+        } else if (action == CheckType.CONSUME) {
+            requireOwnQueue(client, queue);
+        }
+    }
+
+    private void require(Rights rights, CheckType action, SimpleString address, @Nullable SimpleString queue)
             throws ActiveMQSecurityException {
         if (!allows(rights, action, address, queue)) {
             throw new ActiveMQSecurityException(
@@ -51,7 +103,7 @@ record Permissions(ActiveMQServer server) {
     }
 
     /** Refuses an MQTT subscription that would get another address's messages. An operator's queue is taken to be meant. */
-    void requireOwnQueue(MQTTConnection subscriber, SimpleString queue) throws ActiveMQSecurityException {
+    private void requireOwnQueue(MQTTConnection subscriber, SimpleString queue) throws ActiveMQSecurityException {
         Queue found = server.locateQueue(queue);
         SubscriptionName name = SubscriptionName.of(queue).orElse(null);
         if (found != null
@@ -66,22 +118,40 @@ record Permissions(ActiveMQServer server) {
     }
 
     private boolean allows(Rights rights, CheckType action, SimpleString address, @Nullable SimpleString queue) {
-        if (rights.publish().equals(Rights.Topics.ALL) && rights.subscribe().equals(Rights.Topics.ALL)) {
+        if (address.equals(FORBIDDEN)) {
+            return false;
+        } else if (rights.publish().equals(Rights.Topics.ALL)
+                && rights.subscribe().equals(Rights.Topics.ALL)) {
             return true;
         }
         return switch (action) {
-            case SEND -> includes(rights.publish(), address);
+            case SEND ->
+                address.startsWith(MIRROR) ? mayDoAnythingBy(MIRROR, rights) : includes(rights.publish(), address);
             case CONSUME, BROWSE -> {
                 // After a refusal Artemis may ask again under another address.
                 Queue found = queue == null ? null : server.locateQueue(queue);
                 yield includes(rights.subscribe(), found == null ? address : found.getAddress());
             }
-            case MANAGE, VIEW, EDIT -> true;
+            case MANAGE -> mayDoAnythingBy(address, rights);
+            // These narrow what a client that may manage can do.
+            case VIEW, EDIT -> true;
             // Publishers and subscribers both make addresses and queues.
             default ->
                 mayUse(rights, address)
                         && (queue == null || !queue.startsWith(RETAINED) || includes(rights.subscribe(), queue));
         };
+    }
+
+    /** Artemis checks nothing that a mirror or a manager does. So the user must have every topic, or this very one by name. */
+    private boolean mayDoAnythingBy(SimpleString address, Rights rights) {
+        List<TopicFilter> allowed = rights.publish().allow();
+        return includes(rights.publish(), address)
+                && ((hasAll(rights.publish()) && hasAll(rights.subscribe()))
+                        || (allowed != null && allowed.contains(TopicFilter.of(topicOf(address)))));
+    }
+
+    private static boolean hasAll(Rights.Topics topics) {
+        return topics.deny().isEmpty() && topics.include("#");
     }
 
     private boolean mayUse(Rights rights, SimpleString address) {
@@ -95,21 +165,45 @@ record Permissions(ActiveMQServer server) {
     }
 
     /** Artemis lets a retained message for {@code ADDRESS::QUEUE} replace all of that queue's, whatever address the queue is on. */
-    void requireQueueOnAddress(Rights rights, SimpleString address, SimpleString queue)
+    private void requireQueueOnAddress(Rights rights, SimpleString address, SimpleString queue)
             throws ActiveMQSecurityException {
-        Queue found = server.locateQueue(CompositeAddress.toFullyQualified(address, queue));
-        if (!rights.publish().equals(Rights.Topics.ALL)
+        SimpleString whole = CompositeAddress.toFullyQualified(address, queue);
+        Queue found = server.locateQueue(whole);
+        if (!rights.mayPublish(wholeTopicOf(whole))) {
+            throw new ActiveMQSecurityException(
+                    "the user's permissions in Twinlog do not allow SEND on the topic " + wholeTopicOf(whole));
+        } else if (!rights.publish().equals(Rights.Topics.ALL)
                 && (found == null || !found.getAddress().equals(address))) {
             throw new ActiveMQSecurityException("the topic " + topicOf(address) + " has no queue " + queue);
         }
     }
 
-    boolean mayReceive(Rights rights, Message message) {
-        return includes(rights.subscribe(), message.getAddressSimpleString());
+    /** The topic {@code ADDRESS::QUEUE} of MQTT also reaches that queue's consumers, unless it is denied to them. */
+    boolean mayReceive(Rights rights, Message message, boolean isRetained) {
+        SimpleString address = message.getAddressSimpleString();
+        Rights.Topics whole = isRetained
+                ? rights.subscribe()
+                : new Rights.Topics(null, rights.subscribe().deny());
+        return includes(rights.subscribe(), address)
+                && (!message.containsProperty(MQTTUtil.MQTT_QOS_LEVEL_KEY) || whole.include(wholeTopicOf(address)));
     }
 
     boolean allows(Rights rights, ServerConsumer consumer) {
-        return allows(rights, CheckType.CONSUME, consumer.getQueueAddress(), null);
+        return allows(rights, CheckType.CONSUME, consumer.getQueueAddress(), null)
+                || isAdvisory(consumer.getConnectionProtocolName(), consumer.getQueueAddress());
+    }
+
+    /** Those that would end with the address. */
+    List<Queue> queuesOn(SimpleString address) {
+        try {
+            return server.getPostOffice().getDirectBindings(address).stream()
+                    .filter(QueueBinding.class::isInstance)
+                    .filter(binding -> binding.isLocal())
+                    .map(binding -> ((QueueBinding) binding).getQueue())
+                    .toList();
+        } catch (Exception failure) {
+            throw new IllegalStateException("the queues of " + address + " cannot be listed", failure);
+        }
     }
 
     /** Returns at once. If it fails, the connection is closed. */
@@ -139,15 +233,23 @@ record Permissions(ActiveMQServer server) {
         for (ServerConsumer consumer : session.getServerConsumers()) {
             if (!allows(rights, consumer)) {
                 consumer.setStarted(false);
-                consumer.disconnect();
+                if (OPENWIRE.equals(consumer.getConnectionProtocolName())) {
+                    OpenWireConsumers.tellOfEnd(session.getRemotingConnection(), consumer);
+                } else {
+                    consumer.disconnect();
+                }
                 consumer.close(false);
             }
         }
     }
 
     String topicOf(SimpleString address) {
+        return wholeTopicOf(CompositeAddress.extractAddressName(address));
+    }
+
+    private String wholeTopicOf(SimpleString address) {
         WildcardConfiguration syntax = server.getConfiguration().getWildcardConfiguration();
-        String name = CompositeAddress.extractAddressName(address).toString();
+        String name = address.toString();
         String topic = syntax.convert(name, MQTTUtil.MQTT_WILDCARD);
         // Artemis doubles a backslash on the way to an address, and may do so again on the way back.
         String sent = topic.replace("\\\\\\\\", "\\");

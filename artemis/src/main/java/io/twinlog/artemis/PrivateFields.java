@@ -36,7 +36,7 @@ final class PrivateFields {
         }
     }
 
-    private static IllegalStateException unfit(ReflectiveOperationException cause) {
+    static IllegalStateException unfit(Exception cause) {
         return new IllegalStateException("the Twinlog plugin does not work with this version of Artemis", cause);
     }
 }

@@ -6,14 +6,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ICoreMessage;
 import org.apache.activemq.artemis.api.core.Message;
 import org.apache.activemq.artemis.api.core.SimpleString;
-import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
 import org.apache.activemq.artemis.core.security.CheckType;
 import org.apache.activemq.artemis.core.security.SecurityAuth;
@@ -21,6 +19,7 @@ import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
 import org.apache.activemq.artemis.core.server.ServerConsumer;
 import org.apache.activemq.artemis.core.server.ServerSession;
+import org.apache.activemq.artemis.utils.CompositeAddress;
 import org.jspecify.annotations.Nullable;
 
 /** Holds each of a broker's sessions, whatever its protocol, to its login's permissions and to the owners of exclusive queues. */
@@ -38,7 +37,7 @@ final class SessionRules {
     }
 
     /** @param login null if Twinlog had no part in it */
-    void onOpened(ServerSession session, @Nullable Login login, Function<Login, Rights> rightsNow) {
+    void onOpened(ServerSession session, @Nullable Login login) {
         if (login != null) {
             logins.put(session, login);
             sessions.merge(
@@ -46,22 +45,55 @@ final class SessionRules {
                     Set.of(session),
                     (older, one) -> Stream.concat(older.stream(), one.stream()).collect(Collectors.toSet()));
         }
-        SessionChecks.add(session, server.getSecurityStore(), (action, address, queue) -> {
-            if (login != null) {
-                Rights rights = rightsNow.apply(login);
-                permissions.require(rights, action, address, queue);
-                if (queue != null && session.getRemotingConnection() instanceof MQTTConnection mqtt) {
-                    if (action == CheckType.SEND) {
-                        permissions.requireQueueOnAddress(rights, address, queue);
-                    } else if (action == CheckType.CONSUME) {
-                        permissions.requireOwnQueue(mqtt, queue);
+    }
+
+    /** Some protocols ask in the name of a connection, and a will is sent by a session that has closed. */
+    CheckedSecurityStore.Check checkBy(ConnectionLogins connections) {
+        return (client, action, address, queue) -> {
+            Login login = client instanceof ServerSession session ? logins.get(session) : null;
+            if (login == null && client.getRemotingConnection() != null) {
+                login = connections
+                        .loginOf(client.getRemotingConnection(), client.getUsername())
+                        .orElse(null);
+            }
+            Rights rights = login == null ? null : connections.rightsNow(login);
+            require(client, rights, action, withoutPrefix(address, action, client, login), queue);
+            if (action == CheckType.DELETE_ADDRESS) {
+                for (Queue doomed : permissions.queuesOn(address)) {
+                    require(client, rights, CheckType.DELETE_DURABLE_QUEUE, address, doomed.getName());
+                    if (queues != null) {
+                        queues.ownIfExclusive(doomed, client);
                     }
                 }
             }
-            if (queues != null && queue != null) {
-                queues.onAllowed(session, action, queue);
-            }
-        });
+        };
+    }
+
+    /** A link of AMQP is checked with its acceptor's prefix. Its session checks each message without. */
+    private SimpleString withoutPrefix(
+            SimpleString address, CheckType action, SecurityAuth client, @Nullable Login login) {
+        return login == null || action != CheckType.SEND || client instanceof ServerSession
+                ? address
+                : sessions.getOrDefault(login, Set.of()).stream()
+                        .findAny()
+                        .map(session -> session.removePrefix(address))
+                        .orElse(address);
+    }
+
+    /** @param rights null if Twinlog had no part in the login */
+    private void require(
+            SecurityAuth client,
+            @Nullable Rights rights,
+            CheckType action,
+            SimpleString address,
+            @Nullable SimpleString queue)
+            throws ActiveMQException {
+        if (rights != null) {
+            permissions.require(client.getRemotingConnection(), rights, action, address, queue);
+        }
+        if (queues != null && queue != null) {
+            queues.onAllowed(client, action, queue);
+        }
     }
 
     void onClosed(ServerSession session) {
@@ -92,34 +124,22 @@ final class SessionRules {
     }
 
     /**
-     * Two kinds of message get past the check of the queue's address. Artemis copies a filter's retained messages to any queue with
-     * the subscription's name, and its own wildcards also match a first level that begins with {@code $}.
+     * Three kinds of message get past the check of the queue's address. Artemis copies a filter's retained messages to any queue with
+     * the subscription's name, its own wildcards also match a first level that begins with {@code $}, and it cuts topics at {@code ::}.
      */
     boolean mayDeliver(ServerConsumer consumer, Message message) {
         boolean isRetained = message instanceof ICoreMessage
                 && message.containsProperty(MQTTUtil.MQTT_MESSAGE_RETAIN_INITIAL_DISTRIBUTION_KEY);
         SimpleString address = message.getAddressSimpleString();
         return address == null
-                || !(isRetained || address.startsWith('$'))
+                || !(isRetained || address.startsWith('$') || CompositeAddress.isFullyQualified(address))
                 || loginOf(consumer)
-                        .map(login -> permissions.mayReceive(login.rights(), message))
+                        .map(login -> permissions.mayReceive(login.rights(), message, isRetained))
                         .orElse(true);
     }
 
     private Optional<Login> loginOf(ServerConsumer consumer) {
         return Optional.ofNullable(server.getSessionByID(consumer.getSessionID()))
                 .map(logins::get);
-    }
-
-    /** Artemis checks this right apart from the session. */
-    void beforeDestroy(Queue queue, @Nullable SecurityAuth asker) throws ActiveMQException {
-        Login login = asker instanceof ServerSession session ? logins.get(session) : null;
-        // An MQTT client can delete only the queues of its own subscriptions.
-        if (login != null && asker != null && !(asker.getRemotingConnection() instanceof MQTTConnection)) {
-            permissions.require(login.rights(), CheckType.DELETE_DURABLE_QUEUE, queue.getAddress(), queue.getName());
-        }
-        if (queues != null) {
-            queues.beforeDestroy(queue, asker);
-        }
     }
 }

@@ -1,5 +1,7 @@
 package io.twinlog.artemis;
 
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.twinlog.broker.Broker;
 import io.twinlog.broker.Denied;
 import io.twinlog.broker.Queues;
@@ -7,6 +9,7 @@ import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.TopicFilter;
 import io.twinlog.registry.Loss;
 import io.twinlog.registry.Registration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,23 +24,29 @@ import org.apache.activemq.artemis.api.core.ActiveMQIllegalStateException;
 import org.apache.activemq.artemis.api.core.ActiveMQQueueExistsException;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
+import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.core.filter.impl.FilterImpl;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.remoting.CloseListener;
+import org.apache.activemq.artemis.core.remoting.impl.netty.NettyConnection;
 import org.apache.activemq.artemis.core.security.CheckType;
 import org.apache.activemq.artemis.core.security.SecurityAuth;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.server.ServerConsumer;
 import org.apache.activemq.artemis.core.server.ServerSession;
 import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 import org.jspecify.annotations.Nullable;
 
 /** Shares the definitions of a broker's queues with other brokers, and gives each exclusive queue to one connection among them. */
 final class SharedQueues implements AutoCloseable {
-    private record Declaration(ServerSession session, SimpleString queue) {}
+    private record Declaration(SecurityAuth session, SimpleString queue) {}
+
+    final QueueTraffic traffic;
 
     private final ActiveMQServer server;
+    private final QueueCopies copies;
     private final Rights.Topics topics;
     private final Permissions addresses;
     private final Queues queues;
@@ -47,7 +56,13 @@ final class SharedQueues implements AutoCloseable {
     private static final ThreadLocal<Declaration> DECLARING = new ThreadLocal<>();
 
     /** The shared definition that each of this broker's queues is known to stand for. */
-    private final Map<String, String> shared = new ConcurrentHashMap<>();
+    private final JournalMap shared;
+
+    /** The definitions of subscriptions that got a consumer while Twinlog could not be asked whether they had ended. */
+    private final JournalMap resumed;
+
+    /** The shared queues of each address that is being removed. */
+    private final Map<SimpleString, List<String>> leaving = new ConcurrentHashMap<>();
 
     private final Map<String, Ownership> owned = new ConcurrentHashMap<>();
     private final AtomicBoolean started = new AtomicBoolean();
@@ -61,16 +76,23 @@ final class SharedQueues implements AutoCloseable {
         this.addresses = new Permissions(server);
         this.queues = new Queues(broker, this::reconcile);
         this.twinlog = new BoundedWait(queues::probe);
+        this.traffic = new QueueTraffic(server, this::covers);
+        this.copies = new QueueCopies(server, traffic);
+        this.shared = new JournalMap(server, "twinlog.queues.shared");
+        this.resumed = new JournalMap(server, "twinlog.queues.resumed");
     }
 
     void onActive() {
         if (!started.getAndSet(true)) {
+            shared.load();
+            resumed.load();
+            traffic.notePreparedTransactions();
             queues.start();
         }
     }
 
     /** A session has the right to an action, which follows unless this throws. */
-    void onAllowed(ServerSession session, CheckType action, SimpleString name) throws ActiveMQException {
+    void onAllowed(SecurityAuth session, CheckType action, SimpleString name) throws ActiveMQException {
         if (action == CheckType.CREATE_DURABLE_QUEUE || action == CheckType.CREATE_NON_DURABLE_QUEUE) {
             DECLARING.set(new Declaration(session, name));
         } else if (action == CheckType.CONSUME) {
@@ -81,9 +103,9 @@ final class SharedQueues implements AutoCloseable {
         }
     }
 
-    private void ownIfExclusive(Queue queue, ServerSession session) throws ActiveMQException {
+    void ownIfExclusive(Queue queue, SecurityAuth session) throws ActiveMQException {
         String name = queue.getName().toString();
-        if (queue.isExclusive() && covers(queue.getAddress()) && (!isMqtt(session) || shared.containsKey(name))) {
+        if (queue.isExclusive() && covers(queue.getAddress()) && (!isMqtt(session) || shared.get(name) != null)) {
             own(name, null, session);
         }
     }
@@ -91,7 +113,7 @@ final class SharedQueues implements AutoCloseable {
     void beforeCreate(QueueConfiguration queue) throws ActiveMQException {
         Declaration last = DECLARING.get();
         DECLARING.remove();
-        ServerSession session = last != null && last.queue.equals(queue.getName()) ? last.session : null;
+        SecurityAuth session = last != null && last.queue.equals(queue.getName()) ? last.session : null;
         if (isReconciling()
                 || !started.get()
                 || !covers(queue.getAddress())
@@ -103,14 +125,7 @@ final class SharedQueues implements AutoCloseable {
         var unused = FilterImpl.createFilter(queue.getFilterString());
         String name = queue.getName().toString();
         boolean isDeclared = !queue.isAutoCreated() && !queue.isConfigurationManaged();
-        String definition = isDeclared && queue.isDurable() && !queue.isTemporary()
-                ? QueueConfiguration.of(queue)
-                        .setId(null)
-                        .setUser((SimpleString) null)
-                        .setAutoCreateAddress(true)
-                        .setAutoDelete(false)
-                        .toJSON()
-                : null;
+        String definition = isDeclared && queue.isDurable() && !queue.isTemporary() ? definitionOf(queue) : null;
         if (isDeclared && queue.isExclusive() && session != null) {
             own(name, definition, session);
         } else if (definition != null) {
@@ -121,25 +136,97 @@ final class SharedQueues implements AutoCloseable {
         }
     }
 
+    private static String definitionOf(QueueConfiguration queue) {
+        return QueueConfiguration.of(queue)
+                .setId(null)
+                .setUser((SimpleString) null)
+                .setAutoCreateAddress(true)
+                .setAutoDelete(false)
+                .toJSON();
+    }
+
+    /** A subscriber that finds its queue declares nothing, although this copy may be one that waits to be deleted or replaced. */
+    void onNewConsumer(ServerConsumer consumer) throws ActiveMQException {
+        Queue queue = consumer.getQueue();
+        traffic.requireOpen(queue);
+        if (consumer.isBrowseOnly()
+                || !isSubscription(queue)
+                || !isDeclared(queue)
+                || isMqtt(server.getSessionByID(consumer.getSessionID()))) {
+            return;
+        }
+        String name = queue.getName().toString();
+        String own = definitionOf(queue.getQueueConfiguration());
+        try {
+            if (isOutdated(queue, twinlog.await(() -> queues.read(name)))) {
+                twinlog.await(() -> queues.redeclare(name, own).thenApply(done -> true));
+                shared.put(name, own);
+            }
+        } catch (TimeoutException outage) {
+            resumed.put(name, own);
+            queues.onChange(name);
+        }
+        traffic.noteSubscriber(queue);
+    }
+
     /** @param session null if no client asks for it */
     void beforeDestroy(Queue queue, @Nullable SecurityAuth session) throws ActiveMQException {
-        String name = queue.getName().toString();
-        if (session instanceof ServerSession client) {
-            ownIfExclusive(queue, client);
+        if (session != null) {
+            ownIfExclusive(queue, session);
         }
-        if (!isReconciling() && shared.containsKey(name)) {
-            await(() -> queues.delete(name));
-            shared.remove(name);
+        String name = queue.getName().toString();
+        if (!isReconciling() && (isMqtt(session) ? shared.get(name) != null : isShared(queue))) {
+            delete(name);
         }
         Optional.ofNullable(owned.get(name)).ifPresent(Ownership::end);
     }
 
-    private void own(String queue, @Nullable String definition, ServerSession session) throws ActiveMQException {
+    /** By force, an address takes its queues along, and no plugin hears of their end. */
+    void beforeRemove(SimpleString address) throws ActiveMQException {
+        leaving.remove(address);
+        List<String> names = new ArrayList<>();
+        for (Queue queue : addresses.queuesOn(address)) {
+            if (isShared(queue)) {
+                names.add(queue.getName().toString());
+            }
+        }
+        if (!names.isEmpty()) {
+            await(queues::probe);
+            leaving.put(address, names);
+        }
+    }
+
+    void afterRemove(SimpleString address) throws ActiveMQException {
+        for (String name : Objects.requireNonNullElse(leaving.remove(address), List.<String>of())) {
+            Optional.ofNullable(owned.get(name)).ifPresent(Ownership::end);
+            delete(name);
+        }
+    }
+
+    private void delete(String name) throws ActiveMQException {
+        await(() -> queues.delete(name));
+        resumed.remove(name);
+        shared.remove(name);
+    }
+
+    /** Twinlog is asked about a queue that this broker has yet to compare with its definition. */
+    private boolean isShared(Queue queue) throws ActiveMQException {
+        String name = queue.getName().toString();
+        if (!started.get() || !covers(queue.getAddress()) || queue.isAutoCreated()) {
+            return false;
+        }
+        return shared.get(name) != null
+                || (isDeclared(queue) && standsFor(queue, definitionIn(await(() -> queues.read(name)))));
+    }
+
+    private void own(String queue, @Nullable String definition, SecurityAuth session) throws ActiveMQException {
         RemotingConnection connection = session.getRemotingConnection();
         Ownership mine = new Ownership(queue, connection);
         Ownership earlier = owned.putIfAbsent(queue, mine);
         if (earlier == null) {
-            mine.take(definition, session.getValidatedUser());
+            mine.take(
+                    definition,
+                    session instanceof ServerSession known ? known.getValidatedUser() : session.getUsername());
         } else if (!earlier.connection.equals(connection)) {
             throw new ActiveMQSecurityException(Queues.IN_USE);
         } else if (definition != null) {
@@ -149,9 +236,9 @@ final class SharedQueues implements AutoCloseable {
         }
     }
 
-    private void await(Supplier<CompletableFuture<?>> call) throws ActiveMQException {
+    private <T> T await(Supplier<CompletableFuture<? extends T>> call) throws ActiveMQException {
         try {
-            twinlog.await(() -> call.get().thenApply(answer -> true));
+            return twinlog.await(() -> call.get().<T>thenApply(answer -> answer));
         } catch (Denied denied) {
             throw denied.reason() == Denied.Reason.ID_IN_USE
                     ? new ActiveMQSecurityException(denied.getMessage())
@@ -166,54 +253,74 @@ final class SharedQueues implements AutoCloseable {
         // A queue is declared in Twinlog before it is made, so one that is older than the read is older than a deletion
         // too.
         Queue before = server.locateQueue(name);
+        Optional.ofNullable(before).ifPresent(traffic::forgetSubscribers);
+        String wanted = resumed.get(name);
         Optional<Queues.Entry> entry = queues.read(name).join();
-        String definition = entry.map(Queues.Entry::definition).orElse(null);
-        if (definition != null) {
+        String definition = definitionIn(entry);
+        if (wanted != null) {
+            if (before != null && isOutdated(before, entry)) {
+                queues.redeclare(name, wanted).join();
+                definition = wanted;
+            }
+            resumed.remove(name);
+        }
+        if (definition == null) {
+            shared.remove(name);
+            if (entry.isPresent() && before != null && isDeclared(before)) {
+                copies.destroy(before);
+            }
+        } else if (before != null && standsFor(before, definition)) {
+            shared.put(name, definition);
+        } else {
+            shared.remove(name);
             QueueConfiguration queue = QueueConfiguration.fromJSON(definition).setName(name);
-            if (covers(queue.getAddress())) {
-                if (before != null && !definition.equals(shared.get(name)) && !standsFor(before, queue)) {
-                    shared.remove(name);
-                    destroyOnceUnused(before);
-                }
-                server.createQueue(queue, true);
+            if (before != null && isOfMqtt(before)) {
+                throw new IllegalStateException("an MQTT subscription has its name");
+            } else if (covers(queue.getAddress())) {
+                copies.make(queue);
                 shared.put(name, definition);
             }
-            return;
-        }
-        shared.remove(name);
-        if (entry.isPresent()
-                && before != null
-                && covers(before.getAddress())
-                && !before.isConfigurationManaged()
-                && !before.isAutoCreated()
-                && !before.isTemporary()
-                && before.isDurable()) {
-            destroyOnceUnused(before);
         }
     }
 
-    /** Whether it lasts, and gets the same messages for the same consumers. The broker's own configuration always stands. */
-    private static boolean standsFor(Queue queue, QueueConfiguration definition) throws ActiveMQException {
-        return queue.isConfigurationManaged()
-                || (queue.isDurable()
-                        && !queue.isAutoCreated()
-                        && queue.getAddress().equals(definition.getAddress())
-                        && queue.getRoutingType() == definition.getRoutingType()
-                        && queue.isExclusive() == Boolean.TRUE.equals(definition.isExclusive())
-                        && Objects.equals(queue.getFilter(), FilterImpl.createFilter(definition.getFilterString())));
+    private static @Nullable String definitionIn(Optional<Queues.Entry> entry) {
+        return entry.map(Queues.Entry::definition).orElse(null);
     }
 
-    private void destroyOnceUnused(Queue queue) throws Exception {
-        if (!covers(queue.getAddress())) {
-            throw new IllegalStateException("a queue on an address that is not shared has its name");
-        } else if (queue.getMessageCount() > 0 || queue.getConsumerCount() > 0) {
-            throw new IllegalStateException(
-                    "it was deleted or declared anew, and stays as it is here until it has no messages and no consumers");
-        }
-        Queue now = server.locateQueue(queue.getName());
-        if (now != null && now.getID().equals(queue.getID())) {
-            server.destroyQueue(queue.getName(), null, true, false, false, true);
-        }
+    private boolean isOutdated(Queue queue, Optional<Queues.Entry> entry) throws ActiveMQException {
+        return entry.isPresent() && !standsFor(queue, definitionIn(entry));
+    }
+
+    /** A queue that was made for the definition still does after an update. */
+    private boolean standsFor(Queue queue, @Nullable String definition) throws ActiveMQException {
+        return definition != null
+                && QueueCopies.lasts(queue)
+                && !queue.isAutoCreated()
+                && (definition.equals(shared.get(queue.getName().toString()))
+                        || QueueCopies.fits(queue, QueueConfiguration.fromJSON(definition)));
+    }
+
+    /** Whether it is of the kind that brokers share. */
+    private boolean isDeclared(Queue queue) {
+        return QueueCopies.lasts(queue)
+                && !queue.isAutoCreated()
+                && !queue.isConfigurationManaged()
+                && !queue.isInternalQueue()
+                && covers(queue.getAddress())
+                && !isOfMqtt(queue);
+    }
+
+    /** The consumers of any other queue only empty it. */
+    private static boolean isSubscription(Queue queue) {
+        return queue.getRoutingType() == RoutingType.MULTICAST
+                && !queue.getName().equals(queue.getAddress());
+    }
+
+    private boolean isOfMqtt(Queue queue) {
+        return SubscriptionName.of(queue.getName())
+                .filter(name -> name.address().equals(queue.getAddress()))
+                .flatMap(name -> StoredSession.of(server, name.owner()))
+                .isPresent();
     }
 
     private boolean isReconciling() {
@@ -224,8 +331,8 @@ final class SharedQueues implements AutoCloseable {
         return topics.include(addresses.topicOf(address));
     }
 
-    private static boolean isMqtt(ServerSession session) {
-        return session.getRemotingConnection() instanceof MQTTConnection;
+    private static boolean isMqtt(@Nullable SecurityAuth session) {
+        return session != null && session.getRemotingConnection() instanceof MQTTConnection;
     }
 
     @Override
@@ -234,7 +341,7 @@ final class SharedQueues implements AutoCloseable {
     }
 
     /** One connection's hold on an exclusive queue, until it closes or the queue is deleted. */
-    private final class Ownership implements CloseListener {
+    private final class Ownership implements CloseListener, ChannelFutureListener {
         final RemotingConnection connection;
         final CompletableFuture<Registration> taken = new CompletableFuture<>();
 
@@ -247,6 +354,7 @@ final class SharedQueues implements AutoCloseable {
 
         void take(@Nullable String definition, @Nullable String user) throws ActiveMQException {
             connection.addCloseListener(this);
+            socketClosed().ifPresent(closed -> closed.addListener(this));
             try {
                 await(() -> queues.own(
                                 queue,
@@ -280,6 +388,19 @@ final class SharedQueues implements AutoCloseable {
             var unused = taken.thenAccept(Registration::release);
             owned.remove(queue, this);
             connection.removeCloseListener(this);
+            socketClosed().ifPresent(closed -> closed.removeListener(this));
+        }
+
+        /** An MQTT connection calls no {@link CloseListener}. */
+        private Optional<ChannelFuture> socketClosed() {
+            return connection.getTransportConnection() instanceof NettyConnection netty
+                    ? Optional.of(netty.getNettyChannel().closeFuture())
+                    : Optional.empty();
+        }
+
+        @Override
+        public void operationComplete(ChannelFuture closed) {
+            end();
         }
     }
 }

@@ -18,6 +18,8 @@ final class Store implements AutoCloseable {
     final SessionAuditor auditor;
 
     private final Settings settings;
+    private final ActiveMQServer server;
+    private final CheckedSecurityStore.Check check;
     private final Thread audits;
 
     Store(Settings settings, ActiveMQServer server) {
@@ -33,10 +35,17 @@ final class Store implements AutoCloseable {
         this.queues = settings.queues().isEmpty() ? null : new SharedQueues(server, broker, settings.queues());
         this.sessions = new SessionRules(server, queues);
         this.connectionLogins = new ConnectionLogins(broker.logins(), caches, sessions::onNewRights);
+        this.server = server;
+        this.check = sessions.checkBy(connectionLogins);
         this.auditor = new SessionAuditor(server, broker.sessionAudit(), ids);
         this.audits = new Thread(auditor, "twinlog-session-audit");
         audits.setDaemon(true);
         audits.start();
+    }
+
+    /** Call it before a client can act. */
+    void guard() {
+        CheckedSecurityStore.install(server, check);
     }
 
     /** The broker has loaded its own queues. */

@@ -31,7 +31,8 @@ record StoredSession(ActiveMQServer server, MQTTStateManager manager, MQTTSessio
             // A user that is disabled for a while keeps its session.
             if (login.roles().isPresent()
                     && !rights.equals(Rights.NONE)
-                    && endSubscriptions(filter -> !rights.maySubscribe(CompositeAddress.extractAddressName(filter)))) {
+                    && endSubscriptions(filter -> !rights.maySubscribe(filter)
+                            || !rights.maySubscribe(CompositeAddress.extractAddressName(filter)))) {
                 manager.storeDurableState(state);
             }
         }

@@ -11,10 +11,12 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.api.core.Message;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.core.persistence.OperationContext;
+import org.apache.activemq.artemis.core.postoffice.RoutingStatus;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolHandler;
 import org.apache.activemq.artemis.core.remoting.impl.netty.NettyConnection;
@@ -23,9 +25,12 @@ import org.apache.activemq.artemis.core.server.ActivateCallback;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.MessageReference;
 import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.server.RoutingContext;
 import org.apache.activemq.artemis.core.server.ServerConsumer;
 import org.apache.activemq.artemis.core.server.ServerSession;
+import org.apache.activemq.artemis.core.server.impl.AddressInfo;
 import org.apache.activemq.artemis.core.server.plugin.ActiveMQServerPlugin;
+import org.apache.activemq.artemis.core.transaction.Transaction;
 import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 import org.apache.activemq.artemis.spi.core.protocol.SessionCallback;
 import org.jspecify.annotations.Nullable;
@@ -126,6 +131,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     @Override
     public void afterCreateConnection(RemotingConnection connection) {
         Store open = store;
+        Optional.ofNullable(open).ifPresent(Store::guard);
         if (!(connection instanceof MQTTConnection mqtt)) {
             if (open != null) {
                 open.connectionLogins.track(connection);
@@ -166,6 +172,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             Map<SimpleString, RoutingType> prefixes)
             throws ActiveMQSecurityException {
         Store open = store;
+        Optional.ofNullable(open).ifPresent(Store::guard);
         if (open == null || connection == null) {
             return;
         }
@@ -187,8 +194,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
                     session,
                     open.connectionLogins
                             .loginOf(session.getRemotingConnection(), session.getUsername())
-                            .orElse(null),
-                    open.connectionLogins::rightsNow);
+                            .orElse(null));
         }
     }
 
@@ -198,8 +204,9 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     }
 
     @Override
-    public void afterCreateConsumer(ServerConsumer consumer) {
+    public void afterCreateConsumer(ServerConsumer consumer) throws ActiveMQException {
         Optional.ofNullable(store).ifPresent(open -> open.sessions.onNewConsumer(consumer));
+        withQueues(queues -> queues.onNewConsumer(consumer));
     }
 
     @Override
@@ -209,10 +216,55 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     }
 
     @Override
+    public void beforeSend(
+            ServerSession session, Transaction transaction, Message message, boolean direct, boolean noAutoCreateQueue)
+            throws ActiveMQException {
+        withQueues(queues -> queues.traffic.beforeSend());
+    }
+
+    @Override
+    public void beforeMessageRoute(Message message, RoutingContext route, boolean direct, boolean rejectDuplicates)
+            throws ActiveMQException {
+        withQueues(queues -> queues.traffic.beforeRoute(message, route));
+    }
+
+    @Override
+    public void afterMessageRoute(
+            Message message, RoutingContext route, boolean direct, boolean rejectDuplicates, RoutingStatus result)
+            throws ActiveMQException {
+        withQueues(queues -> queues.traffic.afterRoute(message, route));
+    }
+
+    @Override
+    public void onMessageRouteException(
+            Message message, RoutingContext route, boolean direct, boolean rejectDuplicates, Exception failure)
+            throws ActiveMQException {
+        withQueues(queues -> queues.traffic.afterRoute(message, route));
+    }
+
+    @Override
+    public void beforeRemoveAddress(SimpleString address) throws ActiveMQException {
+        withQueues(queues -> queues.beforeRemove(address));
+    }
+
+    @Override
+    public void afterRemoveAddress(SimpleString address, AddressInfo removed) throws ActiveMQException {
+        withQueues(queues -> queues.afterRemove(address));
+    }
+
+    @Override
     public void beforeCreateQueue(QueueConfiguration queue) throws ActiveMQException {
+        withQueues(queues -> queues.beforeCreate(queue));
+    }
+
+    private interface QueueHook {
+        void run(SharedQueues queues) throws ActiveMQException;
+    }
+
+    private void withQueues(QueueHook hook) throws ActiveMQException {
         Store open = store;
         if (open != null && open.queues != null) {
-            open.queues.beforeCreate(queue);
+            hook.run(open.queues);
         }
     }
 
@@ -224,10 +276,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             boolean removeConsumers,
             boolean autoDeleteAddress)
             throws ActiveMQException {
-        Store open = store;
-        if (open != null) {
-            open.sessions.beforeDestroy(queue, session);
-        }
+        withQueues(queues -> queues.beforeDestroy(queue, session));
     }
 
     /** The store of the connection's broker. For a login with none, that of the oldest running plugin whose tables have this name. */

@@ -1,5 +1,9 @@
 package io.twinlog.artemis;
 
+import static io.twinlog.artemis.Fleet.await;
+import static io.twinlog.artemis.Fleet.declare;
+import static io.twinlog.artemis.Fleet.delete;
+import static io.twinlog.artemis.Fleet.patiently;
 import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,56 +16,38 @@ import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
 import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.netty.util.internal.PlatformDependent;
-import io.twinlog.broker.BrokerTables;
+import io.twinlog.artemis.Fleet.Artemis;
 import io.twinlog.broker.Devices;
 import io.twinlog.broker.Policies;
 import io.twinlog.broker.Policies.TopicList;
-import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.broker.policy.Subject;
 import io.twinlog.broker.policy.TopicPattern;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
-import io.twinlog.launcher.FreePorts;
 import io.twinlog.launcher.LocalCluster;
-import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import javax.security.auth.login.AppConfigurationEntry;
-import javax.security.auth.login.AppConfigurationEntry.LoginModuleControlFlag;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
-import org.apache.activemq.artemis.api.core.ActiveMQIllegalStateException;
-import org.apache.activemq.artemis.api.core.ActiveMQQueueExistsException;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
-import org.apache.activemq.artemis.api.core.client.ActiveMQClient;
 import org.apache.activemq.artemis.api.core.client.ClientConsumer;
 import org.apache.activemq.artemis.api.core.client.ClientSession;
-import org.apache.activemq.artemis.api.core.client.ServerLocator;
-import org.apache.activemq.artemis.core.config.Configuration;
-import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
 import org.apache.activemq.artemis.core.config.impl.SecurityConfiguration;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
 import org.apache.activemq.artemis.core.remoting.impl.netty.NettyConnection;
-import org.apache.activemq.artemis.core.security.Role;
-import org.apache.activemq.artemis.core.server.ActiveMQServer;
-import org.apache.activemq.artemis.core.server.ActiveMQServers;
-import org.apache.activemq.artemis.core.server.JournalType;
 import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 import org.apache.activemq.artemis.spi.core.security.ActiveMQJAASSecurityManager;
 import org.apache.activemq.artemis.spi.core.security.jaas.InVMLoginModule;
@@ -85,11 +71,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FleetRulesTest {
     private static final Map<String, Integer> LOGINS_UNTIL_ONE_FAILS = new ConcurrentHashMap<>();
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Set<TopicList> BOTH = Set.of(TopicList.PUBLISH, TopicList.SUBSCRIBE);
     private static final int REFUSED = 0x80;
-
-    private record Artemis(ActiveMQServer server, int port) {}
 
     private record Device(MqttClient client, boolean hadASession, BlockingQueue<String> inbox) {
         int subscribe(String filter) {
@@ -115,7 +98,7 @@ class FleetRulesTest {
         }
     }
 
-    private static final List<AutoCloseable> OPENED = new ArrayList<>();
+    private static Fleet fleet;
     private static LocalCluster cluster;
     private static Twinlog db;
     private static Policies policies;
@@ -124,60 +107,24 @@ class FleetRulesTest {
 
     @BeforeAll
     static void start(@TempDir Path folder) throws Exception {
-        cluster = opened(BrokerProcess.startTwinlog(folder.resolve("cluster"), 1));
-        db = opened(cluster.client().timeout(PATIENCE).connect());
-        BrokerTables.create(db, "fleet").join();
-        policies = new Policies("fleet", warning -> {});
-        addUser("office", "#");
-        east = startBroker(folder, "east");
-        west = startBroker(folder, "west");
+        fleet = new Fleet(folder);
+        cluster = fleet.cluster;
+        db = fleet.db;
+        policies = fleet.policies;
+        east = startBroker("east");
+        west = startBroker("west");
     }
 
-    private static Artemis startBroker(Path folder, String name) throws Exception {
-        int port = FreePorts.find(1);
-        TwinlogPlugin plugin = new TwinlogPlugin();
-        plugin.init(Map.of(
-                "connect",
-                String.join(", ", cluster.seatAddresses()),
-                "tables",
-                "fleet",
-                "timeoutMs",
-                "60000",
-                "ttlMs",
-                "60000",
-                "otherUsers",
-                "true",
-                "queues",
-                "jobs/#"));
-        Configuration configuration = new ConfigurationImpl()
-                .setName(name)
-                .setJMXManagementEnabled(false)
-                .setJournalType(JournalType.NIO)
-                .setJournalFileSize(1 << 20)
-                .setMaxDiskUsage(-1)
-                .addAcceptorConfiguration("all", "tcp://127.0.0.1:" + port + "?protocols=MQTT,CORE");
-        configuration.setBrokerInstance(folder.resolve(name).toFile());
-        configuration.putSecurityRoles(
-                "#",
-                Set.of(new Role("devices", true, true, true, true, true, true, false, true, true, true, false, false)));
-        configuration.registerBrokerPlugin(plugin);
-        SecurityConfiguration modules = new SecurityConfiguration() {
-            @Override
-            public AppConfigurationEntry[] getAppConfigurationEntry(String domain) {
-                return new AppConfigurationEntry[] {
-                    new AppConfigurationEntry(
-                            TwinlogLoginModule.class.getName(),
-                            LoginModuleControlFlag.SUFFICIENT,
-                            Map.of("tables", "fleet")),
-                    super.getAppConfigurationEntry(domain)[0]
-                };
-            }
-        };
+    private static Artemis startBroker(String name) throws Exception {
+        return fleet.startBroker(name, FleetRulesTest::securityWith);
+    }
+
+    private static ActiveMQJAASSecurityManager securityWith(SecurityConfiguration modules) {
         for (String user : List.of("legacy", "barred", "moved")) {
             modules.addUser(user, "key");
             modules.addRole(user, "devices");
         }
-        var security = new ActiveMQJAASSecurityManager(InVMLoginModule.class.getName(), modules) {
+        return new ActiveMQJAASSecurityManager(InVMLoginModule.class.getName(), modules) {
             @Override
             public String getUserFromSubject(javax.security.auth.Subject subject) {
                 String user = super.getUserFromSubject(subject);
@@ -190,17 +137,11 @@ class FleetRulesTest {
                 return user;
             }
         };
-        ActiveMQServer server = ActiveMQServers.newActiveMQServer(configuration, null, security, true);
-        OPENED.add(0, server::stop);
-        server.start();
-        return new Artemis(server, port);
     }
 
     @AfterAll
     static void stop() throws Exception {
-        for (AutoCloseable part : OPENED) {
-            part.close();
-        }
+        fleet.stop();
     }
 
     @Test
@@ -223,7 +164,7 @@ class FleetRulesTest {
         device(east, "m.1", "meters", true).publish("meters/m.1/flow", "true");
 
         assertThat(office.inbox.take()).isEqualTo("true");
-        assertThat(east.server.getAddressInfo(SimpleString.of("meters.m2.flow")))
+        assertThat(east.server().getAddressInfo(SimpleString.of("meters.m2.flow")))
                 .isNull();
     }
 
@@ -257,7 +198,7 @@ class FleetRulesTest {
         List<String> clients = List.of("denied", "allowed");
         for (String id : clients) {
             BareClient.admitted(
-                            east.port,
+                            east.port(),
                             MqttMessageBuilders.connect()
                                     .protocolVersion(MqttVersion.MQTT_5)
                                     .clientId(id)
@@ -276,7 +217,7 @@ class FleetRulesTest {
         policies.remove(db, Subject.user("late"), BOTH, List.of("late/denied"));
         for (String id : clients) {
             // The end of a session makes its will due.
-            StoredSession.of(east.server, id).orElseThrow().discard();
+            StoredSession.of(east.server(), id).orElseThrow().discard();
         }
 
         assertThat(office.inbox.take()).isEqualTo("allowed");
@@ -290,20 +231,20 @@ class FleetRulesTest {
         Device office = device(east, "writer", "office", true);
         Device device = device(east, user, user, false);
         assertThat(List.of("open/#", "secret/#")).allMatch(filter -> device.subscribe(filter) == 1);
-        assertThat(east.server.locateQueue(user + ".secret.#")).isNotNull();
+        assertThat(east.server().locateQueue(user + ".secret.#")).isNotNull();
         if (!isConnected) {
             device.client.disconnect();
             await(() -> db.get("fleet_clients", with("id", user)).isEmpty());
         }
 
         policies.remove(db, Subject.user(user), BOTH, List.of("secret/#"));
-        await(() -> !isConnected || east.server.locateQueue(user + ".secret.#") == null);
+        await(() -> !isConnected || east.server().locateQueue(user + ".secret.#") == null);
         office.publish("secret/a", "secret");
         office.publish("open/a", "open");
 
         assertThat((isConnected ? device : device(east, user, user, false)).inbox.take())
                 .isEqualTo("open");
-        assertThat(east.server.locateQueue(user + ".secret.#")).isNull();
+        assertThat(east.server().locateQueue(user + ".secret.#")).isNull();
     }
 
     @Test
@@ -325,7 +266,7 @@ class FleetRulesTest {
                         service.createQueue(QueueConfiguration.of("own.tap").setAddress("#")))
                 .isInstanceOf(ActiveMQSecurityException.class);
         service.createProducer("own.q::foreign.q").send(service.createMessage(true));
-        assertThat(east.server.locateQueue("foreign.q").getMessagesAdded()).isZero();
+        assertThat(east.server().locateQueue("foreign.q").getMessagesAdded()).isZero();
 
         policies.remove(db, Subject.user("service"), Set.of(TopicList.SUBSCRIBE), List.of("own/#"));
         await(consumer::isClosed);
@@ -346,8 +287,8 @@ class FleetRulesTest {
             accepted.add(device(east, "wiper", "wiper", true).retain(topic, "forged"));
         }
 
-        assertThat(east.server.locateQueue("invoices").getMessageCount()).isEqualTo(3);
-        assertThat(east.server.locateQueue("unmade")).isNull();
+        assertThat(east.server().locateQueue("invoices").getMessageCount()).isEqualTo(3);
+        assertThat(east.server().locateQueue("unmade")).isNull();
         assertThat(accepted).containsExactly(true, false, false);
     }
 
@@ -376,8 +317,10 @@ class FleetRulesTest {
         Device office = device(east, "publisher", "office", true);
         assertThat(office.retain("vault/code", "secret")).isTrue();
         assertThat(office.retain("curious/own", "open")).isTrue();
-        east.server.createQueue(
-                QueueConfiguration.of("c1.vault.#").setAddress("curious.q").setConfigurationManaged(true));
+        east.server()
+                .createQueue(QueueConfiguration.of("c1.vault.#")
+                        .setAddress("curious.q")
+                        .setConfigurationManaged(true));
 
         Device curious = device(east, "c1", "curious", true);
         curious.subscribe("vault/#");
@@ -482,10 +425,10 @@ class FleetRulesTest {
         device(east, "writer", "office", true).publish(id + "/old", "queued");
 
         if (whileItsBrokerIsDown) {
-            east.server.stop();
+            east.server().stop();
         }
         device(west, id, "office", true).client.disconnect();
-        east.server.start();
+        east.server().start();
 
         Device fresh = device(east, id, "office", false);
         fresh.subscribe(id + "/new");
@@ -493,7 +436,7 @@ class FleetRulesTest {
         fresh.publish(id + "/new", "wanted");
         assertThat(fresh.hadASession).isFalse();
         assertThat(fresh.inbox.take()).isEqualTo("wanted");
-        assertThat(east.server.locateQueue(id + "." + id + ".old")).isNull();
+        assertThat(east.server().locateQueue(id + "." + id + ".old")).isNull();
         assertThat(device(east, id, "office", false).hadASession).isTrue();
     }
 
@@ -515,7 +458,7 @@ class FleetRulesTest {
             await(() -> db.get("fleet_clients", with("id", id)).isEmpty());
         }
         cluster.pause("n1");
-        try (BareClient hasty = new BareClient(east.port)) {
+        try (BareClient hasty = new BareClient(east.port())) {
             hasty.send(
                             lasting(id, 3600)
                                     .protocolVersion(version)
@@ -538,11 +481,11 @@ class FleetRulesTest {
 
     @Test
     void theRowOfAnExpiredSessionGoes() throws Exception {
-        BareClient.admitted(east.port, lasting("brief", 1).build()).close();
-        BareClient.admitted(east.port, lasting("asleep", 3600).build()).close();
+        BareClient.admitted(east.port(), lasting("brief", 1).build()).close();
+        BareClient.admitted(east.port(), lasting("asleep", 3600).build()).close();
         assertThat(db.get("fleet_sessions", with("client", "brief"))).isPresent();
         device(east, "awake", "office", true);
-        RemotingConnection ofEast = MQTTStateManager.getInstance(east.server).getConnectedClient("awake");
+        RemotingConnection ofEast = MQTTStateManager.getInstance(east.server()).getConnectedClient("awake");
 
         while (db.get("fleet_sessions", with("client", "brief")).isPresent()) {
             Thread.sleep(100);
@@ -555,7 +498,7 @@ class FleetRulesTest {
     @Test
     void aCloseHoldsNoThreadOfThePoolWhileItsSocketsThreadIsBusy() throws Exception {
         device(east, "closing", "office", true);
-        Channel socket = ((NettyConnection) MQTTStateManager.getInstance(east.server)
+        Channel socket = ((NettyConnection) MQTTStateManager.getInstance(east.server())
                         .getConnectedClient("closing")
                         .getTransportConnection())
                 .getNettyChannel();
@@ -586,7 +529,7 @@ class FleetRulesTest {
         assertThat(second.subscribe("anything")).isEqualTo(1);
 
         addUser("legacy", "little");
-        await(() -> west.server.locateQueue("old-timer.anything") == null);
+        await(() -> west.server().locateQueue("old-timer.anything") == null);
         assertThat(second.subscribe("little")).isEqualTo(1);
 
         db.put("fleet_users", with("name", "legacy").and("enabled", false));
@@ -643,9 +586,10 @@ class FleetRulesTest {
                 .isInstanceOf(ActiveMQException.class);
         device(east, "worker", "office", false).subscribe("jobs/mqtt");
 
-        await(() -> west.server.locateQueue("jobs.empty") != null && west.server.locateQueue("jobs.full") != null);
-        assertThat(west.server.locateQueue("jobs.full").getMaxConsumers()).isEqualTo(3);
-        assertThat(west.server
+        await(() ->
+                west.server().locateQueue("jobs.empty") != null && west.server().locateQueue("jobs.full") != null);
+        assertThat(west.server().locateQueue("jobs.full").getMaxConsumers()).isEqualTo(3);
+        assertThat(west.server()
                         .locateQueue("jobs.full")
                         .getFilter()
                         .getFilterString()
@@ -656,25 +600,25 @@ class FleetRulesTest {
 
         ClientSession sender = session(west, "office");
         sender.createProducer("jobs.full").send(sender.createMessage(true));
-        west.server.stop();
+        west.server().stop();
         for (String name : List.of("jobs.full", "jobs.empty")) {
             delete(session, name);
         }
-        west.server.start();
+        west.server().start();
 
-        await(() -> west.server.locateQueue("jobs.empty") == null);
+        await(() -> west.server().locateQueue("jobs.empty") == null);
         try (ClientSession receiver = session(west, "office")) {
             receiver.start();
             receiver.createConsumer("jobs.full").receive().acknowledge();
         }
-        await(() -> west.server.locateQueue("jobs.full") == null);
+        await(() -> west.server().locateQueue("jobs.full") == null);
     }
 
     @Test
     void anExclusiveQueueHasOneOwnerFromItsDeclarationAndThroughAReset() throws Exception {
         Map<String, Version> written = new ConcurrentHashMap<>();
         for (String table : List.of("fleet_queues", "fleet_queue_clients")) {
-            opened(db.watch(table, List.of(Value.of("jobs.solo")), null, event -> {
+            fleet.opened(db.watch(table, List.of(Value.of("jobs.solo")), null, event -> {
                 if (event instanceof WatchEvent.Changes batch) {
                     batch.changes().forEach(change -> written.putIfAbsent(table, change.version()));
                 }
@@ -686,7 +630,7 @@ class FleetRulesTest {
         patiently(() -> declare(owner, QueueConfiguration.of("jobs.solo").setExclusive(true)));
         patiently(() -> owner.createConsumer("jobs.solo")).close();
 
-        await(() -> written.size() == 2 && west.server.locateQueue("jobs.solo") != null);
+        await(() -> written.size() == 2 && west.server().locateQueue("jobs.solo") != null);
         assertThat(written.get("fleet_queues")).as("one transaction").isEqualTo(written.get("fleet_queue_clients"));
         cluster.kill("n1");
         cluster.start("n1");
@@ -722,37 +666,38 @@ class FleetRulesTest {
     void aBrokerThatMissedADeletionTakesTheNextDefinition() throws Exception {
         ClientSession session = session(east, "office");
         patiently(() -> declare(session, QueueConfiguration.of("jobs.again").setFilterString("size = 1")));
-        await(() -> west.server.locateQueue("jobs.again") != null);
+        await(() -> west.server().locateQueue("jobs.again") != null);
 
-        west.server.stop();
+        west.server().stop();
         delete(session, "jobs.again");
         patiently(() -> declare(session, QueueConfiguration.of("jobs.again")));
-        west.server.start();
+        west.server().start();
 
-        await(() ->
-                Stream.ofNullable(west.server.locateQueue("jobs.again")).anyMatch(queue -> queue.getFilter() == null));
+        await(() -> Stream.ofNullable(west.server().locateQueue("jobs.again"))
+                .anyMatch(queue -> queue.getFilter() == null));
     }
 
     @Test
     void theEndOfAnAutoCreatedQueueLeavesTheSharedOneOfItsName() throws Exception {
         ClientSession casual = session(west, "office");
-        casual.createQueue(QueueConfiguration.of("jobs.auto").setAutoCreated(true));
+        casual.createQueue(
+                QueueConfiguration.of("jobs.auto").setAutoCreated(true).setFilterString("size = 1"));
         casual.createConsumer("jobs.auto");
         ClientSession session = session(east, "office");
         for (String name : List.of("jobs.auto", "jobs.afterAuto")) {
             patiently(() -> declare(session, QueueConfiguration.of(name)));
         }
-        await(() -> west.server.locateQueue("jobs.afterAuto") != null);
+        await(() -> west.server().locateQueue("jobs.afterAuto") != null);
 
         // Artemis's own deletion of an idle queue names no session either.
-        west.server.destroyQueue(SimpleString.of("jobs.auto"), null, false, true);
+        west.server().destroyQueue(SimpleString.of("jobs.auto"), null, false, true);
 
         assertThat(db.get("fleet_queues", with("name", "jobs.auto"))
                         .orElseThrow()
                         .isNull("definition"))
                 .as("whether it is deleted everywhere")
                 .isFalse();
-        await(() -> west.server.locateQueue("jobs.auto") != null);
+        await(() -> west.server().locateQueue("jobs.auto") != null);
     }
 
     @Test
@@ -771,39 +716,11 @@ class FleetRulesTest {
             cluster.resume("n1");
         }
         patiently(() -> declare(session, QueueConfiguration.of("jobs.second")));
-        await(() -> west.server.locateQueue("jobs.second") != null);
-    }
-
-    private static boolean declare(ClientSession session, QueueConfiguration queue) throws ActiveMQException {
-        try {
-            session.createQueue(queue);
-        } catch (ActiveMQQueueExistsException byATryThatWasAnsweredLate) {
-            return false;
-        }
-        return true;
-    }
-
-    private static void delete(ClientSession session, String queue) throws Exception {
-        patiently(() -> {
-            session.deleteQueue(queue);
-            return true;
-        });
+        await(() -> west.server().locateQueue("jobs.second") != null);
     }
 
     private static void addUser(String name, String... topics) {
-        policies.add(
-                db,
-                Subject.user(name),
-                BOTH,
-                Stream.of(topics).map(TopicPattern::parse).toList());
-        db.put(
-                "fleet_users",
-                with("name", name)
-                        .and("enabled", true)
-                        .and("roles", "devices")
-                        .and(
-                                "keyHash",
-                                PasswordHash.of("key".getBytes(UTF_8), 1).text()));
+        fleet.addUser(name, topics);
     }
 
     private static MqttMessageBuilders.ConnectBuilder lasting(String clientId, int seconds) {
@@ -831,7 +748,7 @@ class FleetRulesTest {
     }
 
     private static Device device(Artemis broker, String clientId, MqttConnectOptions options) throws MqttException {
-        MqttClient client = new MqttClient("tcp://127.0.0.1:" + broker.port, clientId, new MemoryPersistence());
+        MqttClient client = new MqttClient("tcp://127.0.0.1:" + broker.port(), clientId, new MemoryPersistence());
         BlockingQueue<String> inbox = new LinkedBlockingQueue<>();
         client.setCallback(new MqttCallback() {
             @Override
@@ -858,35 +775,6 @@ class FleetRulesTest {
     }
 
     private static ClientSession session(Artemis broker, String user) throws Exception {
-        ServerLocator locator = opened(ActiveMQClient.createServerLocator("tcp://127.0.0.1:" + broker.port));
-        locator.setConnectionCredentials(user, "key");
-        while (true) {
-            try {
-                return locator.createSessionFactory().createSession(user, "key", false, true, true, false, 0);
-            } catch (ActiveMQSecurityException twinlogTookOverASecond) {
-                Thread.sleep(100);
-            }
-        }
-    }
-
-    /** A broker waits only a second for Twinlog, so a client tries again. */
-    private static <T> T patiently(Callable<T> call) throws Exception {
-        while (true) {
-            try {
-                return call.call();
-            } catch (ActiveMQIllegalStateException refusal) {
-                assertThat(refusal).hasMessageContaining("Twinlog");
-                Thread.sleep(100);
-            }
-        }
-    }
-
-    private static void await(BooleanSupplier condition) {
-        assertThat(Waiting.until(condition, PATIENCE)).isTrue();
-    }
-
-    private static <T extends AutoCloseable> T opened(T part) {
-        OPENED.add(0, part);
-        return part;
+        return fleet.session(broker, user);
     }
 }

@@ -129,6 +129,13 @@ public final class Queues implements AutoCloseable {
         return broker.db().runAsync(steps).exceptionallyCompose(Queues::explain);
     }
 
+    /** Shares a definition in place of any other. */
+    public CompletableFuture<?> redeclare(String queue, String definition) {
+        Steps steps = new Steps();
+        steps.put(table, with("name", queue).and("definition", definition)).quiet();
+        return broker.db().runAsync(steps);
+    }
+
     /**
      * Gives an exclusive queue to a connection, until that releases it. It fails with {@link Denied} if another has it.
      *
@@ -231,7 +238,8 @@ public final class Queues implements AutoCloseable {
         }
     }
 
-    private void onChange(String queue) {
+    /** Has the queue reconciled soon. */
+    public void onChange(String queue) {
         changed.add(queue);
         thread.execute(() -> reconcile(queue));
     }

@@ -1,0 +1,95 @@
+package io.twinlog.artemis;
+
+import java.lang.invoke.VarHandle;
+import java.util.EnumSet;
+import java.util.Objects;
+import java.util.function.Function;
+import org.apache.activemq.artemis.api.core.ActiveMQException;
+import org.apache.activemq.artemis.api.core.ActiveMQNonExistentQueueException;
+import org.apache.activemq.artemis.api.core.QueueConfiguration;
+import org.apache.activemq.artemis.api.core.RoutingType;
+import org.apache.activemq.artemis.core.filter.impl.FilterImpl;
+import org.apache.activemq.artemis.core.persistence.StorageManager;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.server.impl.QueueImpl;
+
+/** Brings a broker's queues in line with shared definitions, and loses no message by it. A call that must wait throws. */
+record QueueCopies(ActiveMQServer server, QueueTraffic traffic) {
+    /** No update makes an auto-created queue a declared one. */
+    private static final VarHandle SETTINGS =
+            PrivateFields.find(QueueImpl.class, "queueConfiguration", QueueConfiguration.class);
+
+    static boolean lasts(Queue queue) {
+        return queue.isDurable() && !queue.isTemporary();
+    }
+
+    /** Whether it lasts, and gets the same messages for the same consumers. */
+    static boolean fits(Queue queue, QueueConfiguration definition) throws ActiveMQException {
+        return lasts(queue)
+                && queue.getAddress().equals(definition.getAddress())
+                && queue.getRoutingType() == definition.getRoutingType()
+                && queue.isExclusive() == Boolean.TRUE.equals(definition.isExclusive())
+                && Objects.equals(queue.getFilter(), FilterImpl.createFilter(definition.getFilterString()));
+    }
+
+    void make(QueueConfiguration definition) throws Exception {
+        Queue queue = server.createQueue(QueueConfiguration.of(definition), true);
+        if (queue.isConfigurationManaged() || (fits(queue, definition) && !queue.isAutoCreated())) {
+            return;
+        }
+        if (!queue.getAddress().equals(definition.getAddress())) {
+            traffic.whileUnused(queue, () -> replace(definition));
+        } else if (!lasts(queue)
+                || differ(queue, definition, QueueConfiguration::isLastValue)
+                || differ(queue, definition, QueueConfiguration::getLastValueKey)) {
+            traffic.whileUnused(queue, () -> traffic.withoutSendsTo(queue.getAddress(), () -> replace(definition)));
+        } else if (!fits(queue, definition)
+                // These two would drop messages that it has.
+                || differ(queue, definition, QueueConfiguration::isPurgeOnNoConsumers)
+                || differ(queue, definition, QueueConfiguration::getRingSize)) {
+            traffic.whileUnused(queue, () -> adopt(queue, definition));
+        } else {
+            adopt(queue, definition);
+        }
+    }
+
+    private static boolean differ(Queue queue, QueueConfiguration definition, Function<QueueConfiguration, ?> setting) {
+        return !Objects.equals(setting.apply(queue.getQueueConfiguration()), setting.apply(definition));
+    }
+
+    void destroy(Queue queue) throws Exception {
+        try {
+            traffic.whileUnused(queue, () -> server.destroyQueue(queue.getName(), null, true, false, false));
+        } catch (ActiveMQNonExistentQueueException gone) {
+            // The deletion began on this broker.
+        }
+    }
+
+    private void replace(QueueConfiguration definition) throws Exception {
+        server.destroyQueue(definition.getName(), null, true, false, false);
+        server.createQueue(definition);
+    }
+
+    private void adopt(Queue queue, QueueConfiguration definition) throws Exception {
+        QueueConfiguration settings = (QueueConfiguration) SETTINGS.get((QueueImpl) queue);
+        synchronized (server.getPostOffice()) {
+            settings.setAutoDelete(false);
+            // The end of a declared queue would be passed on to every broker.
+            if (queue.isSwept() || !traffic.exists(queue)) {
+                throw new IllegalStateException("Artemis may be deleting the idle queue that has its name");
+            }
+            EnumSet<RoutingType> types =
+                    EnumSet.copyOf(server.getAddressInfo(queue.getAddress()).getRoutingTypes());
+            if (types.add(definition.getRoutingType())) {
+                server.updateAddressInfo(queue.getAddress(), types);
+            }
+            server.updateQueue(definition);
+            settings.setAutoCreated(false);
+            StorageManager journal = server.getStorageManager();
+            long transaction = journal.generateID();
+            journal.updateQueueBinding(transaction, server.getPostOffice().getBinding(queue.getName()));
+            journal.commitBindings(transaction);
+        }
+    }
+}

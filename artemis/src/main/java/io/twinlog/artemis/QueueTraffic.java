@@ -1,0 +1,280 @@
+package io.twinlog.artemis;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
+import org.apache.activemq.artemis.api.core.ActiveMQException;
+import org.apache.activemq.artemis.api.core.ActiveMQIllegalStateException;
+import org.apache.activemq.artemis.api.core.ActiveMQNonExistentQueueException;
+import org.apache.activemq.artemis.api.core.Message;
+import org.apache.activemq.artemis.api.core.RoutingType;
+import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.core.io.IOCallback;
+import org.apache.activemq.artemis.core.paging.cursor.PageSubscription;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.MessageReference;
+import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.server.RouteContextList;
+import org.apache.activemq.artemis.core.server.RoutingContext;
+import org.apache.activemq.artemis.core.transaction.Transaction;
+import org.apache.activemq.artemis.core.transaction.TransactionOperationAbstract;
+import org.apache.activemq.artemis.utils.CompositeAddress;
+
+/**
+ * Knows what is on its way into the queues of shared addresses, so that one can be destroyed with nothing in it.
+ *
+ * <p>A queue's own count leaves out messages that wait for the journal or for their transaction, and paged ones after a start.
+ */
+final class QueueTraffic {
+    private static final long PATIENCE_SECONDS = 5;
+
+    private final ActiveMQServer server;
+    private final LoadingCache<Queue, Optional<Entrance>> entrances;
+
+    /** Counts the times that an address has been without one of its queues, between that queue's end and its successor. */
+    private final AtomicLong gaps = new AtomicLong();
+
+    private final Cache<SimpleString, Long> lastGap =
+            Caffeine.newBuilder().expireAfterWrite(Duration.ofHours(1)).build();
+    private final ThreadLocal<Long> gapsBeforeSend = new ThreadLocal<>();
+
+    QueueTraffic(ActiveMQServer server, Predicate<SimpleString> isShared) {
+        this.server = server;
+        this.entrances = Caffeine.newBuilder()
+                .weakKeys()
+                .build(queue -> isShared.test(queue.getAddress()) ? Optional.of(new Entrance()) : Optional.empty());
+    }
+
+    /** Call it before any client can end a prepared transaction that the journal has brought back. */
+    void notePreparedTransactions() {
+        for (var xid : server.getResourceManager().getPreparedTransactions()) {
+            Transaction prepared = server.getResourceManager().getTransaction(xid);
+            for (var operation : prepared.getAllOperations()) {
+                for (MessageReference reference : Objects.requireNonNullElse(
+                        operation.getRelatedMessageReferences(), List.<MessageReference>of())) {
+                    entrances.get(reference.getQueue()).ifPresent(entrance -> entrance.awaitEndOf(prepared));
+                }
+            }
+        }
+    }
+
+    void beforeSend() {
+        gapsBeforeSend.set(gaps.get());
+    }
+
+    /** Artemis has chosen the message's queues, and has stored nothing yet. */
+    void beforeRoute(Message message, RoutingContext route) throws ActiveMQException {
+        Long seen = gapsBeforeSend.get();
+        gapsBeforeSend.remove();
+        long ended = seen == null ? gaps.get() : seen;
+        try {
+            for (Queue queue : sharedQueuesOf(route)) {
+                enter(queue, message, route);
+            }
+            Long gap = lastGap.getIfPresent(CompositeAddress.extractAddressName(route.getAddress(message)));
+            if (gap != null && gap > ended) {
+                throw new ActiveMQIllegalStateException("a queue of this address was being replaced. Send it again");
+            }
+        } catch (ActiveMQException refusal) {
+            afterRoute(message, route);
+            Optional.ofNullable(route.getTransaction()).ifPresent(open -> open.markAsRollbackOnly(refusal));
+            throw refusal;
+        }
+    }
+
+    private void enter(Queue queue, Message message, RoutingContext route) throws ActiveMQException {
+        Entrance entrance = entrances.get(queue).orElseThrow();
+        entrance.expected.add(message);
+        if (entrance.isOpen()) {
+            return;
+        } else if (queue.getRoutingType() == RoutingType.ANYCAST) {
+            throw hasEnded(queue);
+        }
+        // The subscription has ended, and the address's others still get the message.
+        RouteContextList chosen = route.getContextListing(queue.getAddress());
+        chosen.getDurableQueues().remove(queue);
+        chosen.getNonDurableQueues().remove(queue);
+    }
+
+    void afterRoute(Message message, RoutingContext route) {
+        Transaction transaction = route.getTransaction();
+        for (Queue queue : sharedQueuesOf(route)) {
+            Entrance entrance = entrances.get(queue).orElseThrow();
+            if (transaction != null
+                    && transaction.getState() != Transaction.State.COMMITTED
+                    && transaction.getState() != Transaction.State.ROLLEDBACK) {
+                entrance.awaitEndOf(transaction);
+                entrance.expected.remove(message);
+            } else {
+                // Callbacks run in order, and Artemis's own adds the message.
+                server.getStorageManager().afterCompleteOperations(new Arrival(entrance, message));
+            }
+        }
+    }
+
+    /** For a consumer that the queue already counts. */
+    void requireOpen(Queue queue) throws ActiveMQException {
+        Entrance entrance = entrances.get(queue).orElse(null);
+        if (entrance != null && !entrance.isOpen()) {
+            throw hasEnded(queue);
+        }
+    }
+
+    /** The queue counts as used until {@link #forgetSubscribers}, since the subscriber may have overruled what was read of it. */
+    void noteSubscriber(Queue queue) {
+        entrances.get(queue).ifPresent(entrance -> entrance.hadSubscriber = true);
+    }
+
+    void forgetSubscribers(Queue queue) {
+        entrances.get(queue).ifPresent(entrance -> entrance.hadSubscriber = false);
+    }
+
+    /**
+     * Changes or destroys a queue while no message and no consumer can reach it.
+     *
+     * @throws IllegalStateException if it may have either
+     */
+    void whileUnused(Queue queue, BrokerTask change) throws Exception {
+        Entrance entrance = entrances
+                .get(queue)
+                .orElseThrow(() -> new IllegalStateException("a queue on an address that is not shared has its name"));
+        requireUnused(queue, entrance);
+        entrance.door.lock();
+        try {
+            requireUnused(queue, entrance);
+            // No other queue can take its name meanwhile.
+            synchronized (server.getPostOffice()) {
+                if (!exists(queue)) {
+                    throw hasEnded(queue);
+                }
+                change.run();
+            }
+        } finally {
+            entrance.hasEnded = !exists(queue);
+            entrance.door.unlock();
+        }
+    }
+
+    /** Sends to the address that overlap the task are refused, since they may find neither the old queue nor the new. */
+    void withoutSendsTo(SimpleString address, BrokerTask replacement) throws Exception {
+        lastGap.put(address, gaps.get() + 1);
+        try {
+            replacement.run();
+        } finally {
+            gaps.incrementAndGet();
+        }
+    }
+
+    /** It looks at each place before the one that a message moves on to. */
+    private static void requireUnused(Queue queue, Entrance entrance) {
+        PageSubscription pages = queue.getPageSubscription();
+        if (queue.getConsumerCount() > 0
+                || entrance.hadSubscriber
+                || queue.getMessageCount() > 0
+                || !entrance.expected.isEmpty()
+                || (pages != null && (pages.isStorePaging() || pages.isCounterPending()))
+                || !queue.getScheduledMessages().isEmpty()
+                || countWithArrivals(queue) > 0) {
+            throw new IllegalStateException("it was deleted or declared anew, and stays as it is here until it has no"
+                    + " messages, consumers or open transactions, and its address is not paging");
+        }
+    }
+
+    private static long countWithArrivals(Queue queue) {
+        queue.flushIntermediateReferences();
+        synchronized (queue) {
+            return queue.getMessageCount();
+        }
+    }
+
+    boolean exists(Queue queue) {
+        Queue now = server.locateQueue(queue.getName());
+        return now != null && now.getID().equals(queue.getID());
+    }
+
+    private List<Queue> sharedQueuesOf(RoutingContext route) {
+        List<Queue> queues = new ArrayList<>();
+        for (RouteContextList ofAddress : route.getContexListing().values()) {
+            queues.addAll(ofAddress.getDurableQueues());
+            queues.addAll(ofAddress.getNonDurableQueues());
+        }
+        queues.removeIf(queue -> entrances.get(queue).isEmpty());
+        return queues;
+    }
+
+    private static ActiveMQException hasEnded(Queue queue) {
+        return new ActiveMQNonExistentQueueException(
+                "the queue " + queue.getName() + " has just been deleted or replaced");
+    }
+
+    /** A newcomer shows itself and then tries the door. A change locks the door and then looks for newcomers. */
+    private static final class Entrance {
+        /** Messages and transactions. It is weak, since nobody hears of a message that a later plugin refuses. */
+        final Set<Object> expected = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+        final ReentrantLock door = new ReentrantLock();
+        volatile boolean hasEnded;
+        volatile boolean hadSubscriber;
+
+        /** The wait is bounded, since the caller may hold a lock of Artemis's that the change needs. */
+        boolean isOpen() throws ActiveMQException {
+            try {
+                if (door.tryLock() || door.tryLock(PATIENCE_SECONDS, TimeUnit.SECONDS)) {
+                    door.unlock();
+                    return !hasEnded;
+                }
+            } catch (InterruptedException stopping) {
+                Thread.currentThread().interrupt();
+            }
+            throw new ActiveMQIllegalStateException("the queue is being deleted or replaced");
+        }
+
+        void awaitEndOf(Transaction transaction) {
+            if (expected.add(transaction)) {
+                transaction.addOperation(new Arrival(this, transaction));
+            }
+        }
+    }
+
+    private static final class Arrival extends TransactionOperationAbstract implements IOCallback {
+        private final Entrance entrance;
+        private final Object expected;
+
+        Arrival(Entrance entrance, Object expected) {
+            this.entrance = entrance;
+            this.expected = expected;
+        }
+
+        @Override
+        public void done() {
+            entrance.expected.remove(expected);
+        }
+
+        @Override
+        public void onError(int code, String message) {
+            done();
+        }
+
+        @Override
+        public void afterCommit(Transaction transaction) {
+            done();
+        }
+
+        @Override
+        public void afterRollback(Transaction transaction) {
+            done();
+        }
+    }
+}

@@ -1,0 +1,215 @@
+package io.twinlog.artemis;
+
+import static io.twinlog.client.Columns.with;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.twinlog.broker.BrokerTables;
+import io.twinlog.broker.Policies;
+import io.twinlog.broker.Policies.TopicList;
+import io.twinlog.broker.passwords.PasswordHash;
+import io.twinlog.broker.policy.Subject;
+import io.twinlog.broker.policy.TopicPattern;
+import io.twinlog.client.Twinlog;
+import io.twinlog.launcher.FreePorts;
+import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.Waiting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import javax.security.auth.login.AppConfigurationEntry;
+import javax.security.auth.login.AppConfigurationEntry.LoginModuleControlFlag;
+import org.apache.activemq.artemis.api.core.ActiveMQException;
+import org.apache.activemq.artemis.api.core.ActiveMQIllegalStateException;
+import org.apache.activemq.artemis.api.core.ActiveMQQueueExistsException;
+import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.api.core.QueueConfiguration;
+import org.apache.activemq.artemis.api.core.client.ActiveMQClient;
+import org.apache.activemq.artemis.api.core.client.ClientSession;
+import org.apache.activemq.artemis.api.core.client.ServerLocator;
+import org.apache.activemq.artemis.core.config.Configuration;
+import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
+import org.apache.activemq.artemis.core.config.impl.SecurityConfiguration;
+import org.apache.activemq.artemis.core.security.Role;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.ActiveMQServers;
+import org.apache.activemq.artemis.core.server.JournalType;
+import org.apache.activemq.artemis.spi.core.security.ActiveMQJAASSecurityManager;
+import org.apache.activemq.artemis.spi.core.security.jaas.InVMLoginModule;
+
+/** A node of Twinlog with the tables {@code fleet_*}, and real brokers in this JVM that share the queues on {@code jobs/#}. Every password is "key". */
+final class Fleet {
+    static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    record Artemis(ActiveMQServer server, int port) {}
+
+    enum Commits {
+        EACH_SEND,
+        ON_DEMAND,
+        BY_XA
+    }
+
+    final LocalCluster cluster;
+    final Twinlog db;
+    final Policies policies = new Policies("fleet", warning -> {});
+
+    private final Path folder;
+    private final List<AutoCloseable> opened = new ArrayList<>();
+
+    Fleet(Path folder) throws IOException {
+        this.folder = folder;
+        cluster = opened(BrokerProcess.startTwinlog(folder.resolve("cluster"), 1));
+        db = opened(cluster.client().timeout(PATIENCE).connect());
+        BrokerTables.create(db, "fleet").join();
+        addUser("office", "#");
+    }
+
+    Artemis startBroker(String name) throws Exception {
+        return startBroker(name, modules -> new ActiveMQJAASSecurityManager(InVMLoginModule.class.getName(), modules));
+    }
+
+    Artemis startBroker(String name, Function<SecurityConfiguration, ActiveMQJAASSecurityManager> security)
+            throws Exception {
+        int port = FreePorts.find(1);
+        TwinlogPlugin plugin = new TwinlogPlugin();
+        plugin.init(Map.of(
+                "connect",
+                String.join(", ", cluster.seatAddresses()),
+                "tables",
+                "fleet",
+                "timeoutMs",
+                "60000",
+                "ttlMs",
+                "60000",
+                "otherUsers",
+                "true",
+                "queues",
+                "jobs/#"));
+        Configuration configuration = new ConfigurationImpl()
+                .setName(name)
+                .setJMXManagementEnabled(false)
+                .setJournalType(JournalType.NIO)
+                .setJournalFileSize(1 << 20)
+                .setMaxDiskUsage(-1)
+                .addAcceptorConfiguration("all", "tcp://127.0.0.1:" + port);
+        configuration.setBrokerInstance(folder.resolve(name).toFile());
+        configuration.putSecurityRoles(
+                "#",
+                Set.of(new Role("devices", true, true, true, true, true, true, true, true, true, true, false, false)));
+        configuration.registerBrokerPlugin(plugin);
+        SecurityConfiguration modules = new SecurityConfiguration() {
+            @Override
+            public AppConfigurationEntry[] getAppConfigurationEntry(String domain) {
+                return new AppConfigurationEntry[] {
+                    new AppConfigurationEntry(
+                            TwinlogLoginModule.class.getName(),
+                            LoginModuleControlFlag.SUFFICIENT,
+                            Map.of("tables", "fleet")),
+                    super.getAppConfigurationEntry(domain)[0]
+                };
+            }
+        };
+
+        ActiveMQServer server = ActiveMQServers.newActiveMQServer(configuration, null, security.apply(modules), true);
+        opened.add(0, server::stop);
+        server.start();
+        return new Artemis(server, port);
+    }
+
+    void addUser(String name, String... topics) {
+        addRule(name, Set.of(TopicList.PUBLISH, TopicList.SUBSCRIBE), topics);
+        String hash = PasswordHash.of("key".getBytes(UTF_8), 1).text();
+        db.put(
+                "fleet_users",
+                with("name", name).and("enabled", true).and("roles", "devices").and("keyHash", hash));
+    }
+
+    void addRule(String user, Set<TopicList> lists, String... topics) {
+        policies.add(
+                db,
+                Subject.user(user),
+                lists,
+                Stream.of(topics).map(TopicPattern::parse).toList());
+    }
+
+    BareClient device(Artemis broker, String clientId, String user) throws IOException {
+        return opened(BareClient.admitted(
+                broker.port,
+                MqttMessageBuilders.connect()
+                        .clientId(clientId)
+                        .cleanSession(true)
+                        .username(user)
+                        .password("key".getBytes(UTF_8))
+                        .build()));
+    }
+
+    ClientSession session(Artemis broker, String user) throws Exception {
+        return session(broker, user, Commits.EACH_SEND);
+    }
+
+    ClientSession session(Artemis broker, String user, Commits commits) throws Exception {
+        ServerLocator locator = opened(ActiveMQClient.createServerLocator("tcp://127.0.0.1:" + broker.port));
+        locator.setConnectionCredentials(user, "key");
+        while (true) {
+            try {
+                return locator.createSessionFactory()
+                        .createSession(
+                                user, "key", commits == Commits.BY_XA, commits == Commits.EACH_SEND, true, false, 0);
+            } catch (ActiveMQSecurityException twinlogTookOverASecond) {
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    static boolean declare(ClientSession session, QueueConfiguration queue) throws ActiveMQException {
+        try {
+            session.createQueue(queue);
+        } catch (ActiveMQQueueExistsException byATryThatWasAnsweredLate) {
+            return false;
+        }
+        return true;
+    }
+
+    /** A broker waits only a second for Twinlog, so a client tries again. */
+    static <T> T patiently(Callable<T> call) throws Exception {
+        while (true) {
+            try {
+                return call.call();
+            } catch (ActiveMQIllegalStateException refusal) {
+                assertThat(refusal).hasMessageContaining("Twinlog");
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    static void await(BooleanSupplier condition) {
+        assertThat(Waiting.until(condition, PATIENCE)).isTrue();
+    }
+
+    static void delete(ClientSession session, String queue) throws Exception {
+        patiently(() -> {
+            session.deleteQueue(queue);
+            return true;
+        });
+    }
+
+    <T extends AutoCloseable> T opened(T part) {
+        opened.add(0, part);
+        return part;
+    }
+
+    void stop() throws Exception {
+        for (AutoCloseable part : opened) {
+            part.close();
+        }
+    }
+}

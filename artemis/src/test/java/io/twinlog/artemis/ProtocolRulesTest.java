@@ -1,0 +1,311 @@
+package io.twinlog.artemis;
+
+import static io.twinlog.artemis.Fleet.await;
+import static io.twinlog.artemis.Fleet.patiently;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.twinlog.artemis.Fleet.Artemis;
+import io.twinlog.broker.Policies.TopicList;
+import io.twinlog.broker.policy.Subject;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Scanner;
+import java.util.Set;
+import java.util.stream.Stream;
+import javax.jms.Connection;
+import javax.jms.ConnectionFactory;
+import javax.jms.JMSException;
+import javax.jms.MessageConsumer;
+import javax.jms.Session;
+import org.apache.activemq.ActiveMQConnection;
+import org.apache.activemq.ActiveMQConnectionFactory;
+import org.apache.activemq.artemis.api.core.QueueConfiguration;
+import org.apache.activemq.artemis.api.core.RoutingType;
+import org.apache.activemq.artemis.api.core.client.ClientMessage;
+import org.apache.activemq.artemis.api.core.client.ClientSession;
+import org.apache.activemq.artemis.api.core.management.ManagementHelper;
+import org.apache.activemq.artemis.jms.client.ActiveMQJMSConnectionFactory;
+import org.apache.activemq.command.ActiveMQQueue;
+import org.apache.activemq.command.ActiveMQTopic;
+import org.apache.qpid.jms.JmsConnectionFactory;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every action of every protocol on a real broker, once on an allowed topic and once on another. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ProtocolRulesTest {
+    private static final String REFUSAL = "permissions in Twinlog";
+
+    enum Jms {
+        CORE,
+        OPENWIRE,
+        AMQP
+    }
+
+    enum Action {
+        SEND,
+        SEND_ANONYMOUSLY,
+        SEND_TO_ONE_QUEUE,
+        PUBLISH,
+        CONSUME,
+        CONSUME_FROM_ONE_QUEUE,
+        BROWSE,
+        SUBSCRIBE,
+        SUBSCRIBE_DURABLY,
+        MAKE_QUEUE
+    }
+
+    private interface OnTopic {
+        void run(String root) throws Exception;
+    }
+
+    private static Fleet fleet;
+    private static Artemis broker;
+    private static int connections;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        fleet = new Fleet(folder);
+        broker = fleet.startBroker("only");
+        fleet.addUser("bob", "own/#");
+        for (String root : List.of("own", "foreign")) {
+            make(root + ".q", root + ".q", RoutingType.ANYCAST);
+            make(root + "-sub", root + ".t", RoutingType.MULTICAST);
+        }
+    }
+
+    @AfterAll
+    static void stop() throws Exception {
+        fleet.stop();
+    }
+
+    static Stream<Arguments> actions() {
+        return Stream.of(Jms.values())
+                .flatMap(jms -> Stream.of(Action.values()).map(action -> Arguments.of(jms, action)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("actions")
+    void aJmsClientHasOnlyItsTopics(Jms protocol, Action action) throws Exception {
+        assertOnlyOwn(root -> {
+            try (Connection connection = connect(protocol, "bob")) {
+                act(connection.createSession(false, Session.AUTO_ACKNOWLEDGE), action, root);
+            }
+        });
+    }
+
+    private static void act(Session session, Action action, String root) throws JMSException {
+        var queue = session.createQueue(root + ".q");
+        var one = session.createQueue(root + ".q::" + root + ".q");
+        var topic = session.createTopic(root + ".t");
+        switch (action) {
+            case SEND -> session.createProducer(queue).send(session.createMessage());
+            case SEND_ANONYMOUSLY -> session.createProducer(null).send(queue, session.createMessage());
+            case SEND_TO_ONE_QUEUE -> session.createProducer(one).send(session.createMessage());
+            case PUBLISH -> session.createProducer(topic).send(session.createMessage());
+            case CONSUME -> session.createConsumer(queue);
+            case CONSUME_FROM_ONE_QUEUE -> session.createConsumer(one);
+            case BROWSE -> session.createBrowser(queue).getEnumeration();
+            case SUBSCRIBE -> session.createConsumer(topic);
+            case SUBSCRIBE_DURABLY -> {
+                session.createDurableSubscriber(topic, "all").close();
+                session.unsubscribe("all");
+            }
+            case MAKE_QUEUE -> session.createConsumer(session.createQueue(root + ".new" + connections));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SEND\ndestination:ROOT.q",
+                "SEND\ndestination:ROOT.t",
+                "SEND\ndestination:ROOT.stomp",
+                "SUBSCRIBE\nid:1\ndestination:ROOT.q",
+                "SUBSCRIBE\nid:1\ndestination:ROOT.t",
+                "SUBSCRIBE\nid:1\ndurable-subscription-name:ROOT\ndestination:ROOT.t"
+            })
+    void aStompClientHasOnlyItsTopics(String frame) throws Exception {
+        assertThat(stomp(frame.replace("ROOT", "own"))).contains("RECEIPT");
+        assertThat(stomp(frame.replace("ROOT", "foreign"))).contains("ERROR");
+    }
+
+    @Test
+    void anMqttClientHasOnlyItsTopics() throws Exception {
+        for (String root : List.of("own", "foreign")) {
+            assertThat(List.of(
+                            fleet.device(broker, "m1", "bob").subscribe(root + "/t"),
+                            fleet.device(broker, "m2", "bob").subscribe("$share/crew/" + root + "/t"),
+                            fleet.device(broker, "m3", "bob").publish(root + "/t", "m"),
+                            retain(fleet.device(broker, "m4", "bob"), root + "/r", "m")))
+                    .containsOnly(root.equals("own"));
+        }
+    }
+
+    @Test
+    void onlyAllowedQueuesAndAddressesAreDeleted() throws Exception {
+        ActiveMQConnection openWire = (ActiveMQConnection) fleet.opened(connect(Jms.OPENWIRE, "bob"));
+        ClientSession core = fleet.session(broker, "bob");
+        for (OnTopic deletion : List.<OnTopic>of(
+                core::deleteQueue,
+                name -> openWire.destroyDestination(new ActiveMQQueue(name)),
+                name -> openWire.destroyDestination(new ActiveMQTopic(name)))) {
+            assertOnlyOwn(root -> {
+                make(root + ".doomed", root + ".doomed", RoutingType.MULTICAST);
+                deletion.run(root + ".doomed");
+            });
+            assertThat(broker.server().locateQueue("own.doomed")).isNull();
+            assertThat(broker.server().locateQueue("foreign.doomed")).isNotNull();
+        }
+    }
+
+    @Test
+    void openWireDeletesNoQueueThatAnotherConnectionOwns() throws Exception {
+        ClientSession owner = fleet.session(broker, "office");
+        patiently(() -> Fleet.declare(
+                owner, QueueConfiguration.of("jobs.solo").setDurable(false).setExclusive(true)));
+        ActiveMQConnection rival = (ActiveMQConnection) fleet.opened(connect(Jms.OPENWIRE, "office"));
+
+        for (var destination : List.of(new ActiveMQQueue("jobs.solo"), new ActiveMQTopic("jobs.solo"))) {
+            assertThatThrownBy(() -> rival.destroyDestination(destination))
+                    .hasMessageContaining("another connection owns it");
+        }
+    }
+
+    /** Artemis checks the link's right first, and then misses the capability that a real mirror has. */
+    @Test
+    void aMirrorNeedsAPermissionOfItsOwn() throws Exception {
+        fleet.addUser("twin", "$ACTIVEMQ_ARTEMIS_MIRROR");
+        for (String user : List.of("bob", "twin")) {
+            Session session = fleet.opened(connect(Jms.AMQP, user)).createSession();
+            assertThatThrownBy(() -> session.createProducer(session.createQueue("$ACTIVEMQ_ARTEMIS_MIRROR_link")))
+                    .hasMessageContaining(user.equals("bob") ? REFUSAL : "amq.mirror");
+        }
+    }
+
+    @Test
+    void aConfinedUserDoesNotManageTheBroker() throws Exception {
+        fleet.addUser("wide", "+/+");
+        fleet.addUser("manager", "activemq/management");
+        for (String user : List.of("bob", "wide", "manager", "office")) {
+            make("foreign.a.b", "foreign.a.b", RoutingType.ANYCAST);
+            ClientSession session = fleet.session(broker, user);
+            ClientMessage order = session.createMessage(true);
+            ManagementHelper.putOperationInvocation(order, "broker", "destroyQueue", "foreign.a.b");
+
+            Throwable refusal = catchThrowable(
+                    () -> session.createProducer("activemq.management").send(order));
+
+            assertThat(List.of(refusal == null, broker.server().locateQueue("foreign.a.b") == null))
+                    .as(user)
+                    .containsOnly(Set.of("manager", "office").contains(user));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLostTopicEndsOnlyItsOwnConsumer(Jms protocol) throws Exception {
+        String user = protocol.name();
+        fleet.addUser(user, "%u/lost", "%u/kept");
+        Session session = fleet.opened(connect(protocol, user)).createSession(false, Session.AUTO_ACKNOWLEDGE);
+        session.createConsumer(session.createQueue(user + ".lost"));
+        MessageConsumer kept = session.createConsumer(session.createQueue(user + ".kept"));
+
+        fleet.policies.remove(fleet.db, Subject.user(user), Set.of(TopicList.SUBSCRIBE), List.of("%u/lost"));
+        await(() -> broker.server().locateQueue(user + ".lost").getConsumerCount() == 0);
+
+        session.createProducer(session.createQueue(user + ".kept")).send(session.createMessage());
+        assertThat(kept.receive()).isNotNull();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aConfinedUserCanHaveATemporaryQueue(Jms protocol) throws Exception {
+        fleet.addUser("asker", "+");
+        Session session = fleet.opened(connect(protocol, "asker")).createSession(false, Session.AUTO_ACKNOWLEDGE);
+        var replies = session.createTemporaryQueue();
+        try (MessageConsumer consumer = session.createConsumer(replies)) {
+            session.createProducer(replies).send(session.createMessage());
+            assertThat(consumer.receive()).isNotNull();
+        }
+        replies.delete();
+    }
+
+    private static void assertOnlyOwn(OnTopic action) throws Exception {
+        action.run("own");
+        assertThatThrownBy(() -> action.run("foreign")).hasStackTraceContaining(REFUSAL);
+    }
+
+    private static void make(String queue, String address, RoutingType type) throws Exception {
+        broker.server()
+                .createQueue(QueueConfiguration.of(queue).setAddress(address).setRoutingType(type), true);
+    }
+
+    private static Connection connect(Jms protocol, String user) throws Exception {
+        String address = "://127.0.0.1:" + broker.port();
+        while (true) {
+            ConnectionFactory factory = switch (protocol) {
+                case CORE -> new ActiveMQJMSConnectionFactory("tcp" + address, user, "key");
+                // The default has the machine's name, whose dots would add levels to a temporary queue.
+                case OPENWIRE -> new ActiveMQConnectionFactory("tcp" + address + "?jms.connectionIDPrefix=test");
+                case AMQP -> new JmsConnectionFactory("amqp" + address);
+            };
+            try {
+                Connection connection = factory.createConnection(user, "key");
+                connection.setClientID("client" + ++connections);
+                connection.start();
+                return connection;
+            } catch (JMSException refusal) {
+                assertThat(refusal).as("a login that took over a second").hasMessageNotContaining(REFUSAL);
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    private static String stomp(String frame) throws Exception {
+        while (true) {
+            try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), broker.port());
+                    Scanner answers = new Scanner(socket.getInputStream(), UTF_8).useDelimiter("\0")) {
+                socket.getOutputStream()
+                        .write(("CONNECT\naccept-version:1.2\nhost:x\nlogin:bob\npasscode:key\nclient-id:client"
+                                        + ++connections + "\n\n\0")
+                                .getBytes(UTF_8));
+                if (answers.next().contains("CONNECTED")) {
+                    socket.getOutputStream().write((frame + "\nreceipt:1\n\n\0").getBytes(UTF_8));
+                    return answers.next();
+                }
+            }
+            Thread.sleep(100);
+        }
+    }
+
+    private static boolean retain(BareClient device, String topic, String text) throws IOException {
+        return device.send(MqttMessageBuilders.publish()
+                        .topicName(topic)
+                        .retained(true)
+                        .qos(MqttQoS.AT_LEAST_ONCE)
+                        .messageId(1)
+                        .payload(Unpooled.copiedBuffer(text, UTF_8))
+                        .build())
+                .next(MqttMessageType.PUBACK)
+                .isPresent();
+    }
+}

@@ -1,0 +1,288 @@
+package io.twinlog.artemis;
+
+import static io.twinlog.artemis.Fleet.await;
+import static io.twinlog.artemis.Fleet.delete;
+import static io.twinlog.artemis.Fleet.patiently;
+import static io.twinlog.client.Columns.with;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.twinlog.artemis.Fleet.Artemis;
+import io.twinlog.artemis.Fleet.Commits;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import javax.transaction.xa.XAResource;
+import javax.transaction.xa.Xid;
+import org.apache.activemq.artemis.api.core.ActiveMQException;
+import org.apache.activemq.artemis.api.core.QueueConfiguration;
+import org.apache.activemq.artemis.api.core.RoutingType;
+import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.api.core.client.ClientConsumer;
+import org.apache.activemq.artemis.api.core.client.ClientProducer;
+import org.apache.activemq.artemis.api.core.client.ClientSession;
+import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.transaction.impl.XidImpl;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What one real broker does to its queues when they are declared or deleted on another. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SharedQueuesTest {
+    private static Fleet fleet;
+    private static Artemis east;
+    private static Artemis west;
+    private static ClientSession operator;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        fleet = new Fleet(folder);
+        east = fleet.startBroker("east");
+        west = fleet.startBroker("west");
+        operator = fleet.session(east, "office");
+    }
+
+    @AfterAll
+    static void stop() throws Exception {
+        fleet.stop();
+    }
+
+    @Test
+    void pagedMessagesStayAlthoughTheirCountIsZero() throws Exception {
+        share(anycast("jobs.paged"));
+        Queue paged = west.server().locateQueue("jobs.paged");
+        paged.getPagingStore().startPaging();
+        send(fleet.session(west, "office"), "jobs.paged");
+        await(() -> paged.getMessageCount() == 1);
+        // As after a crash, until Artemis has counted the pages again.
+        paged.getPageSubscription().getCounter().increment(null, -1, 0);
+
+        delete(operator, "jobs.paged");
+        awaitWest();
+
+        take("jobs.paged");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anOpenTransactionKeepsTheQueueThatIsDeclaredElsewhere(boolean isDurable) throws Exception {
+        String name = "jobs.open." + isDurable;
+        ClientSession batch = fleet.session(west, "office", Commits.ON_DEMAND);
+        batch.createQueue(anycast(name).setAutoCreated(true).setDurable(isDurable));
+        send(batch, name);
+        batch.queueQuery(SimpleString.of(name));
+
+        share(anycast(name));
+        batch.commit();
+
+        take(name);
+        awaitOnWest(name, queue -> queue.isDurable() && !queue.isAutoCreated() && !queue.isAutoDelete());
+    }
+
+    @Test
+    void aPreparedSendKeepsADeletedQueueThroughARestart() throws Exception {
+        share(anycast("jobs.prepared"));
+        Xid xid = new XidImpl(new byte[] {1}, 1, new byte[] {2});
+        ClientSession sender = fleet.session(west, "office", Commits.BY_XA);
+        sender.start(xid, XAResource.TMNOFLAGS);
+        send(sender, "jobs.prepared");
+        sender.end(xid, XAResource.TMSUCCESS);
+        sender.prepare(xid);
+
+        west.server().stop();
+        delete(operator, "jobs.prepared");
+        west.server().start();
+        awaitWest();
+        fleet.session(west, "office", Commits.BY_XA).commit(xid, false);
+
+        take("jobs.prepared");
+        await(() -> west.server().locateQueue("jobs.prepared") == null);
+    }
+
+    @Test
+    void noAcknowledgedSendIsLostToAReplacementAtTheSameMoment() throws Exception {
+        ClientSession sender = fleet.session(west, "office");
+        Random random = new Random(1);
+        List<String> acknowledged = new ArrayList<>();
+        for (int i = 0; i < 200; i++) {
+            String name = "jobs.race." + i;
+            QueueConfiguration queue = anycast(name).setRoutingType(RoutingType.values()[i % 2]);
+            Queue old = west.server().createQueue(queue.setAutoCreated(true).setDurable(false));
+            String definition = old.getQueueConfiguration()
+                    .setId(null)
+                    .setAutoCreated(false)
+                    .setDurable(true)
+                    .toJSON();
+            fleet.db.put("fleet_queues", with("name", name).and("definition", definition));
+            LockSupport.parkNanos(random.nextInt(2_000_000));
+            if (i % 50 == 0) {
+                awaitOnWest(name, Queue::isDurable);
+            }
+            try {
+                send(sender, name);
+                acknowledged.add(name);
+            } catch (ActiveMQException refusal) {
+                assertThat(refusal).hasMessageContaining("replaced");
+            }
+        }
+        awaitWest();
+
+        assertThat(acknowledged).isNotEmpty();
+        for (String name : acknowledged) {
+            awaitOnWest(name, queue -> queue.getMessageCount() == 1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewSubscriberOverrulesAnOldDeletion(boolean inAnOutage) throws Exception {
+        String name = "billing." + inAnOutage;
+        share(QueueConfiguration.of(name).setAddress("jobs." + name).setRoutingType(RoutingType.MULTICAST));
+        ClientSession subscriber = fleet.session(west, "office");
+        send(subscriber, "jobs." + name);
+        delete(operator, name);
+        awaitWest();
+
+        if (inAnOutage) {
+            fleet.cluster.pause("n1");
+        }
+        try {
+            take(subscriber, name);
+        } finally {
+            fleet.cluster.resume("n1");
+        }
+
+        await(() -> east.server().locateQueue(name) != null);
+        send(subscriber, "jobs." + name);
+        take(subscriber, name);
+    }
+
+    @Test
+    void aBrokerThatStartedInAnOutageAcknowledgesNoDeletion() throws Exception {
+        share(anycast("jobs.kept"));
+        west.server().stop();
+        fleet.cluster.kill("n1");
+        try {
+            west.server().start();
+            assertThatThrownBy(() -> west.server().destroyQueue(SimpleString.of("jobs.kept")))
+                    .hasMessageContaining("Twinlog");
+        } finally {
+            fleet.cluster.start("n1");
+        }
+        awaitWest();
+    }
+
+    @Test
+    void aQueueThatEndsWithItsAddressEndsEverywhere() throws Exception {
+        share(anycast("jobs.forced"));
+
+        patiently(() -> {
+            east.server().removeAddressInfo(SimpleString.of("jobs.forced"), null, true);
+            return true;
+        });
+
+        await(() -> west.server().locateQueue("jobs.forced") == null);
+    }
+
+    @Test
+    void anUpdateAndAnAdoptionOutlastARestart() throws Exception {
+        west.server().createQueue(anycast("jobs.adopted").setAutoCreated(true).setAutoDelete(true));
+        send(fleet.session(west, "office"), "jobs.adopted");
+        share(anycast("jobs.adopted").setMaxConsumers(2));
+        share(anycast("jobs.updated"));
+        west.server().updateQueue(anycast("jobs.updated").setFilterString("size = 2"));
+
+        west.server().stop();
+        west.server().start();
+        awaitWest();
+
+        assertThat(west.server().locateQueue("jobs.updated").getFilter()).isNotNull();
+        awaitOnWest("jobs.adopted", queue -> !queue.isAutoDelete() && queue.getMaxConsumers() == 2);
+        take("jobs.adopted");
+    }
+
+    @Test
+    void anMqttClientThatLeavesFreesItsExclusiveQueue() throws Exception {
+        patiently(() -> east.server().createQueue(anycast("jobs.mine").setExclusive(true), true));
+        BareClient worker = fleet.device(east, "worker", "office");
+        while (!worker.subscribe("jobs/mine")) {
+            Thread.sleep(100);
+        }
+        assertThat(fleet.db.get("fleet_queue_clients", with("id", "jobs.mine"))).isPresent();
+
+        worker.close();
+
+        await(() -> fleet.db.get("fleet_queue_clients", with("id", "jobs.mine")).isEmpty());
+    }
+
+    @Test
+    void anOldDeletionLeavesTheQueueOfAnMqttSubscription() throws Exception {
+        try (BareClient sleeper = BareClient.admitted(
+                west.port(),
+                MqttMessageBuilders.connect()
+                        .clientId("sleeper")
+                        .username("office")
+                        .password(new byte[] {'k', 'e', 'y'})
+                        .build())) {
+            assertThat(sleeper.subscribe("jobs")).isTrue();
+        }
+        awaitOnWest("sleeper.jobs", queue -> queue.getConsumerCount() == 0);
+
+        fleet.db.put("fleet_queues", with("name", "sleeper.jobs"));
+        awaitWest();
+
+        assertThat(west.server().locateQueue("sleeper.jobs")).isNotNull();
+    }
+
+    private static QueueConfiguration anycast(String name) {
+        return QueueConfiguration.of(name).setRoutingType(RoutingType.ANYCAST);
+    }
+
+    private static void share(QueueConfiguration queue) throws Exception {
+        patiently(() -> Fleet.declare(operator, queue));
+        awaitWest();
+    }
+
+    /** Until it has dealt with every change so far. The first mark may be anywhere in a listing. */
+    private static void awaitWest() throws Exception {
+        for (int i = 0; i < 2; i++) {
+            String mark = "jobs." + UUID.randomUUID();
+            patiently(() -> Fleet.declare(operator, anycast(mark)));
+            awaitOnWest(mark, queue -> true);
+        }
+    }
+
+    private static void awaitOnWest(String name, Predicate<Queue> condition) {
+        await(() -> Stream.ofNullable(west.server().locateQueue(name)).anyMatch(condition));
+    }
+
+    private static void send(ClientSession session, String address) throws ActiveMQException {
+        try (ClientProducer producer = session.createProducer(address)) {
+            producer.send(session.createMessage(true));
+        }
+    }
+
+    private static void take(String queue) throws Exception {
+        take(fleet.session(west, "office"), queue);
+    }
+
+    private static void take(ClientSession session, String queue) throws ActiveMQException {
+        session.start();
+        try (ClientConsumer consumer = session.createConsumer(queue)) {
+            var message = consumer.receive(Fleet.PATIENCE.toMillis());
+            assertThat(message).as("the message in " + queue).isNotNull();
+            message.acknowledge();
+        }
+    }
+}
