@@ -179,6 +179,11 @@ final class Applier implements ApplyBacklog.Listener, AutoCloseable {
         }
     }
 
+    void packTables() {
+        backlog.finishAll();
+        storeOf(memory().tables()).pack();
+    }
+
     /** Does a little of the tables' upkeep. Returns whether there is more that can be done at once. */
     boolean maintain() {
         if (context.safepoint().isLent()) {

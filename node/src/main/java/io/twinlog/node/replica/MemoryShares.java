@@ -14,6 +14,9 @@ import java.util.concurrent.TimeUnit;
 final class MemoryShares {
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** A copy is packed again only once it has grown by this share. */
+    private static final int GROWTH_DIVISOR = 256;
+
     private final EngineSettings settings;
     private final Logs logs;
     private final Applier applier;
@@ -22,6 +25,9 @@ final class MemoryShares {
 
     private long tableLimitBytes;
     private boolean wasCopying;
+    /** What the tables took when packing last left them too large, or zero. */
+    private long packedBytes;
+
     private long tablesReserved = -1;
     private long nextReviewNanos = Long.MIN_VALUE;
 
@@ -54,6 +60,9 @@ final class MemoryShares {
 
         SharedStore tables = applier.memory().tables().store();
         tables.setCeiling(settings.tableBytes() + (settings.sharedBytes() - settings.tableBytes()) / 2);
+        if (joins) {
+            packIfTooLarge(tables);
+        }
         long used = tables.usedBytes();
         tableLimitBytes = logs.smallestTableLimit(used);
         // A seat that already holds whole tables keeps them, since the majority may count on it. The lock manager stays
@@ -62,6 +71,17 @@ final class MemoryShares {
         if (used > settings.sharedBytes() && (joinsWithLess || logs.replicaSource() != null)) {
             logs.halt("the memory tables are larger than the " + (settings.tableBytes() >> 20)
                     + " MiB that this node has for them, so it takes no part. Start it with a larger --memory");
+        }
+    }
+
+    /** A copy's rows come in another order than they were written in, which can leave its trees half empty. */
+    private void packIfTooLarge(SharedStore tables) {
+        long limit = applier.isCopying() ? settings.sharedBytes() : settings.tableBytes();
+        if (tables.usedBytes() <= limit) {
+            packedBytes = 0;
+        } else if (tables.usedBytes() > packedBytes + packedBytes / GROWTH_DIVISOR) {
+            applier.packTables();
+            packedBytes = tables.usedBytes() > limit ? tables.usedBytes() : 0;
         }
     }
 

@@ -135,6 +135,17 @@ public final class MemoryStore implements SharedStore, AutoCloseable {
         return needsMaintenance();
     }
 
+    /** Makes ordered tables and indexes about as small as rising keys leave them. It visits every leaf. */
+    public void pack() {
+        TreeBalancer balancer = new TreeBalancer(tables, tables.ownersAllocator, access.latches);
+        for (int owner = 0; owner < tables.numberLimit(); owner++) {
+            MemoryTable table = tables.live(owner);
+            if (table != null && !table.isHashed()) {
+                balancer.pack(table, table.root);
+            }
+        }
+    }
+
     /** Ends the store's life and gives back a piece of its memory. Returns true if more is left. */
     public boolean releaseSome() {
         return release(CHUNKS_PER_RELEASE);

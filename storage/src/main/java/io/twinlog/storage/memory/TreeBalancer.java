@@ -17,6 +17,9 @@ final class TreeBalancer {
     private static final int MERGED_LIMIT = CAPACITY * 3 / 4;
     /** Keys that arrive in order leave nodes this full, instead of half. */
     private static final int KEPT_ON_APPEND = CAPACITY * 7 / 8;
+    /** Fuller than ordered keys leave them, to make up for the inner nodes, which stay as they are. */
+    private static final int PACKED = CAPACITY - 2;
+
     /** How far a leaf's split may move from the middle to get a short separator. */
     private static final int SPLIT_LEEWAY = 4;
 
@@ -44,12 +47,27 @@ final class TreeBalancer {
         // Threads that append together arrive a little out of order.
         boolean appends = index >= ((holding & Latch.BY_KEY) == 0 ? CAPACITY : CAPACITY - MERGE_BELOW);
         int kept = appends ? KEPT_ON_APPEND : widestGapNearMiddle(leaf);
-        int hash = TreeNode.hash(leaf);
-        long separator =
-                Separator.between(TreeNode.row(leaf, kept - 1), TreeNode.row(leaf, kept), table.owner, hash, allocator);
+        long separator = separatorAt(leaf, kept);
         int separatorLength = Block.keyLength(separator);
         boolean goesRight = index > kept || (index == kept && isAtLeast(row, separator, separatorLength));
-        long right = NodeEdits.create(allocator, table.owner, SizeClass.LEAF, hash);
+        long right = split(table, leaf, kept, separator);
+        NodeEdits.insertRow(goesRight ? right : leaf, goesRight ? index - kept : index, row);
+        Latch.endChange(latch(right));
+    }
+
+    private long separatorAt(long leaf, int index) {
+        return Separator.between(
+                TreeNode.row(leaf, index - 1),
+                TreeNode.row(leaf, index),
+                Block.owner(leaf),
+                TreeNode.hash(leaf),
+                allocator);
+    }
+
+    /** Moves the later rows of a changing leaf to a new one, and returns that, changing too. */
+    private long split(MemoryTable table, long leaf, int kept, long separator) {
+        long holding = Latch.holding(latch(leaf));
+        long right = NodeEdits.create(allocator, table.owner, SizeClass.LEAF, TreeNode.hash(leaf));
         latches.adopt(latch(right), holding);
         set.bequeath(latch(right), holding & Latch.HOLDERS & ~latches.mine);
         int leftFenced;
@@ -61,8 +79,36 @@ final class TreeBalancer {
         }
         NodeEdits.copyTail(leaf, kept, right, rightFenced);
         NodeEdits.keepFirst(leaf, kept, leftFenced);
-        NodeEdits.insertRow(goesRight ? right : leaf, goesRight ? index - kept : index, row);
-        Latch.endChange(latch(right));
+        return right;
+    }
+
+    /** Fills each leaf below an inner node from its neighbours, and frees those that are left over. For the sole owner. */
+    void pack(MemoryTable table, long node) {
+        for (int index = 0; index <= count(node); index++) {
+            long child = TreeNode.child(node, index);
+            if (isInner(child)) {
+                pack(table, child);
+            } else {
+                fill(table, node, index);
+            }
+        }
+    }
+
+    private void fill(MemoryTable table, long parent, int index) {
+        long leaf = TreeNode.child(parent, index);
+        while (index < count(parent) && count(leaf) < PACKED) {
+            long right = TreeNode.child(parent, index + 1);
+            if (count(leaf) + count(right) > CAPACITY) {
+                if (count(parent) == CAPACITY) {
+                    return;
+                }
+                int wanted = PACKED - count(leaf);
+                Latch.beginChange(latch(right));
+                Latch.endChange(latch(split(table, right, wanted, separatorAt(right, wanted))));
+                Latch.endChange(latch(right));
+            }
+            join(parent, index);
+        }
     }
 
     /**
@@ -117,6 +163,13 @@ final class TreeBalancer {
                 || !fitTogether(left, right)) {
             return false;
         }
+        join(parent, index);
+        return true;
+    }
+
+    private void join(long parent, int index) {
+        long left = TreeNode.child(parent, index);
+        long right = TreeNode.child(parent, index + 1);
         long separator = TreeNode.separator(parent, index);
         Latch.beginChange(latch(left));
         Latch.beginChange(latch(right));
@@ -126,10 +179,9 @@ final class TreeBalancer {
         NodeEdits.absorb(left, separator, right);
         Latch.endChange(latch(left));
         NodeEdits.free(right, allocator);
-        if (!inner) {
+        if (!isInner(left)) {
             allocator.free(separator);
         }
-        return true;
     }
 
     private static boolean fitTogether(long left, long right) {

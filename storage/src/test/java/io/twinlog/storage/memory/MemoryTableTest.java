@@ -30,6 +30,34 @@ class MemoryTableTest {
                                         kind, shape, round * 100L + kind.ordinal() * 10L + shape.ordinal()))));
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aPackedTreeIsWithinAPercentOfOneThatGotItsKeysInOrder(KeyShape shape) {
+        Random random = new Random(shape.name().hashCode());
+        try (MemoryStore store = new MemoryStore(1)) {
+            CheckedTable shuffled = new CheckedTable(store, 1, Kind.ORDERED);
+            CheckedTable rising = new CheckedTable(store, 1, Kind.ORDERED);
+            CheckedTable falling = new CheckedTable(store, 1, Kind.ORDERED);
+            random.ints(5 * KEYS, 0, 5 * KEYS).forEach(number -> shuffled.put(shape.key(number), START));
+            shuffled.model.forEach(rising::put);
+            shuffled.model.reversed().forEach(falling::put);
+            long bound = rising.table.usedBytes() * 101 / 100;
+            assertThat(shuffled.table.usedBytes()).isGreaterThan(bound);
+
+            store.pack();
+
+            for (CheckedTable packed : List.of(shuffled, rising, falling)) {
+                assertThat(packed.table.usedBytes()).isLessThan(bound);
+                packed.model.keySet().forEach(packed::get);
+                for (int step = 0; step < KEYS; step++) {
+                    packed.put(shape.key(random.nextInt(6 * KEYS)), START);
+                    packed.remove(shape.key(random.nextInt(6 * KEYS)));
+                }
+                packed.checkAll();
+            }
+        }
+    }
+
     /** Each phase has its own row sizes and its own lean to growing or shrinking, so blocks of every kind get moved. */
     @ParameterizedTest
     @MethodSource("cases")
