@@ -11,7 +11,8 @@ import java.util.function.LongConsumer;
  * An ordered, checksummed key-value store on disk. A node has two, which cannot hold each other up: one for the disk
  * log and the node's identity, one for the disk tables. A crash keeps a prefix of the batches written, which includes
  * all that were synced. After a failure ({@link Listener}) the callbacks of pending and later calls are never run,
- * until the store is reopened or set aside. But reads go on after a write that the disk refused.
+ * until the store is reopened or set aside. But reads go on after a write that the disk refused, and the log's store may still
+ * finish a few small writes, in order and durably.
  */
 public interface Store {
     /** Writes finish in order; several may share a flush. With {@code sync}, this and all before it are durable. */

@@ -108,7 +108,7 @@ final class LeadershipTransfer {
                         disk,
                         peer -> !yields
                                 || (!peer.report().vouching().damaged() && (damaged || better.contains(peer.seat))))
-                .filter(_ -> own.diskHealthy() || electionCanFinish(disk.group.raft))
+                .filter(_ -> own.diskHealthy() || electionCanFinish(disk))
                 .ifPresent(successor -> {
                     trial = Position.START;
                     Coverage.LEAD_HANDED_OVER.mark();
@@ -237,11 +237,19 @@ final class LeadershipTransfer {
      * An election needs a majority of disks that flush. Without one, handing over would stop memory transactions too. So
      * a leader whose disk is unwell first sees a new entry committed.
      */
-    private boolean electionCanFinish(Raft raft) {
+    private boolean electionCanFinish(DiskMember disk) {
+        Raft raft = disk.group.raft;
         if (trial.term() != raft.term()) {
             trial = new Position(raft.proposeNothing(), raft.term());
         }
-        return raft.log().commitIndex() >= trial.index();
+        // A disk that has just filled finishes a few more writes. Those are for an election that has already begun.
+        List<String> accepting = peers.present().stream()
+                .filter(peer -> !peer.report().diskRefuses())
+                .map(peer -> peer.seat)
+                .toList();
+        return raft.log().commitIndex() >= trial.index()
+                && context.config()
+                        .hasMajority(seat -> seat.equals(context.name()) ? !disk.logStuck() : accepting.contains(seat));
     }
 
     private boolean majorityCanFlush() {

@@ -33,6 +33,7 @@ final class Completions {
     private final BiConsumer<Fault, String> faults;
     private final CompletableFuture<String> end = new CompletableFuture<>();
     private boolean failed;
+    private boolean reported;
     private boolean unreadable;
     private boolean superseded;
     private boolean filesSuspect;
@@ -107,9 +108,15 @@ final class Completions {
     }
 
     private void fail(IOException cause, boolean inRead) {
-        boolean news = !failed && !superseded;
         failed = true;
         unreadable |= inRead || cause instanceof DamageException;
+        report(cause);
+    }
+
+    /** Tells of the stretch's first fault. By itself that stops no work. */
+    void report(IOException cause) {
+        boolean news = !reported && !superseded;
+        reported = true;
         filesSuspect |= cause instanceof SuspectFilesException;
         if (news) {
             faults.accept(DamageException.faultOf(cause), String.valueOf(cause.getMessage()));

@@ -52,6 +52,7 @@ final class Database implements AutoCloseable {
 
     private boolean allSynced;
     private @Nullable RedoLog redo;
+    private volatile @Nullable RedoReserve reserve;
 
     /** What the redo log held at the opening, until that has been replayed. */
     private RedoLog.Tail tail;
@@ -96,8 +97,11 @@ final class Database implements AutoCloseable {
         }
     }
 
-    /** Confirmed writes that RocksDB's files may lack. There are none unless the database is open only to be read. */
+    /** Confirmed writes that RocksDB's files may lack. There are none unless the database is open only to be read, or has a {@link #refusal}. */
     WriteBatch toReplay() {
+        if (reserve != null) {
+            return reserve.writes();
+        }
         return tail.isNeededAfter(rocks.getLatestSequenceNumber()) ? tail.writes() : new WriteBatch();
     }
 
@@ -112,6 +116,11 @@ final class Database implements AutoCloseable {
     /** From now on release 0.5 must not open the folder, since it would miss writes after a power cut. */
     void useRedoLog() throws IOException {
         redo = RedoLog.open(home);
+    }
+
+    /** Why RocksDB takes no more writes, if a {@link RedoReserve} has taken them in its place. */
+    Optional<IOException> refusal() {
+        return Optional.ofNullable(reserve).map(RedoReserve::refusal);
     }
 
     boolean usesRedoLog() {
@@ -172,6 +181,10 @@ final class Database implements AutoCloseable {
     }
 
     void write(List<WriteBatch> batches, boolean sync) throws IOException {
+        if (reserve != null) {
+            reserve.write(batches);
+            return;
+        }
         int bytes = encodedBytes(batches);
         if (reclaimer != null) {
             reclaimer.trigger.noteWritten(bytes);
@@ -190,8 +203,17 @@ final class Database implements AutoCloseable {
                 }
             }
             // Writes that need no sync go there too, or a replay could undo a part of one.
-            if (redo != null && redo.append(batches, rocks.getLatestSequenceNumber() + joined.count())) {
-                rocks.write(how, joined);
+            long end = rocks.getLatestSequenceNumber() + joined.count();
+            if (redo != null && redo.append(batches, end)) {
+                try {
+                    rocks.write(how.setSync(redo.isNearlyFull()), joined);
+                } catch (RocksDBException refused) {
+                    reserve = new RedoReserve(redo, batches, end, DamageException.from(refused));
+                    return;
+                }
+                if (redo.isNearlyFull()) {
+                    noteSynced(end);
+                }
                 return;
             }
             if (redo != null && redo.stop()) {
@@ -207,14 +229,18 @@ final class Database implements AutoCloseable {
                 }
             }
             if (sync) {
-                mark.advance(written, redo != null);
-                allSynced = true;
-                if (redo != null) {
-                    redo.restart(written);
-                }
+                noteSynced(written);
             }
         } catch (RocksDBException e) {
             throw DamageException.from(e);
+        }
+    }
+
+    private void noteSynced(long sequence) throws IOException {
+        mark.advance(sequence, redo != null);
+        allSynced = true;
+        if (redo != null) {
+            redo.restart(sequence);
         }
     }
 
@@ -312,6 +338,9 @@ final class Database implements AutoCloseable {
      * its own, because a list of files that is damaged near its end would otherwise open as an older database.
      */
     void checkpoint(Path folder) throws IOException {
+        if (reserve != null) {
+            throw reserve.refusal();
+        }
         try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
             long written = rocks.getLatestSequenceNumber();
             checkpoint.createCheckpoint(folder.toAbsolutePath().toString());

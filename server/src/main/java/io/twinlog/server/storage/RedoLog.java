@@ -86,6 +86,11 @@ final class RedoLog implements AutoCloseable {
         position = 0;
     }
 
+    /** Whether it is time to start again. The rest of the file is the reserve for a full disk. */
+    boolean isNearlyFull() {
+        return position > FILE_BYTES - 2 * LARGEST_RECORD;
+    }
+
     /** Takes no more writes until {@link #restart}. Returns whether it has taken any. */
     boolean stop() {
         boolean used = position > 0;

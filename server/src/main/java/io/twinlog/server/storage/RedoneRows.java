@@ -1,5 +1,6 @@
 package io.twinlog.server.storage;
 
+import io.twinlog.ports.Store;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.StoredRow;
@@ -11,7 +12,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** The rows of a database that is open only to be read, as they would be once its {@link RedoLog} was replayed. */
+/** The rows of a database that takes no writes, as they would be once its {@link RedoLog} was replayed. */
 final class RedoneRows {
     private final Database database;
     private final NavigableMap<byte[], Optional<byte[]>> written = new TreeMap<>(Arrays::compareUnsigned);
@@ -41,19 +42,35 @@ final class RedoneRows {
                 : database.get(List.of(key), Long.MAX_VALUE).getFirst();
     }
 
+    List<Optional<byte[]>> get(List<byte[]> keys) throws IOException {
+        List<Optional<byte[]>> values = new ArrayList<>();
+        for (byte[] key : keys) {
+            values.add(get(key));
+        }
+        return values;
+    }
+
     List<StoredRow> scan(byte[] from, byte[] to, int maxRows) throws IOException {
+        return scan(from, to, maxRows, Integer.MAX_VALUE).rows();
+    }
+
+    /** A page that has reached a maximum says that there is more, since a look at the next row might meet damage. */
+    Store.Page scan(byte[] from, byte[] to, int maxRows, int maxBytes) throws IOException {
+        long bytes = 0;
         List<StoredRow> rows = new ArrayList<>();
-        for (byte[] next = from; rows.size() < maxRows; ) {
+        for (byte[] next = from; rows.size() < maxRows && bytes < maxBytes; ) {
             List<StoredRow> stored = database.scan(next, to, 1, 1, null).rows();
             byte[] bound = stored.isEmpty() ? to : stored.getFirst().key();
             byte[] key =
                     written.subMap(next, bound).keySet().stream().findFirst().orElse(bound);
             if (Arrays.equals(key, to)) {
-                break;
+                return new Store.Page(rows, false);
             }
-            get(key).ifPresent(value -> rows.add(new StoredRow(key, value)));
+            Optional<byte[]> found = get(key);
+            found.ifPresent(value -> rows.add(new StoredRow(key, value)));
+            bytes += found.map(value -> key.length + value.length).orElse(0);
             next = Keys.successor(key);
         }
-        return rows;
+        return new Store.Page(rows, true);
     }
 }

@@ -118,8 +118,7 @@ class DamageTest {
     @ParameterizedTest
     @ValueSource(strings = {".log", "MANIFEST-"})
     @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void everyWrongTypeOfARecordIsDamageAndLeavesALogsEarlierEntriesReadable(String name, @TempDir Path standIns)
-            throws IOException {
+    void everyWrongTypeOfARecordIsDamageAndLeavesALogsEarlierEntriesReadable(String name) throws IOException {
         Path wal = writeLog();
         Files.write(wal, Arrays.copyOf(Files.readAllBytes(wal), (int) syncedBytes));
         StoreKind kind = name.equals(".log") ? StoreKind.LOG : StoreKind.TABLES;
@@ -145,7 +144,7 @@ class DamageTest {
             assertThatThrownBy(() -> Database.openToRead(folder, kind, 16 << 20).close())
                     .isInstanceOf(DamageException.class);
             if (kind == StoreKind.LOG) {
-                Path standIn = LogRecords.standInFor(folder, standIns.resolve("type" + type));
+                Path standIn = LogRecords.standInFor(folder, data.resolve("type" + type));
                 try (Database remains = Database.openRemains(standIn, kind, 16 << 20)) {
                     assertThat(remains.get(List.of(bytes("entry8")), 1).getFirst())
                             .isPresent();

@@ -76,6 +76,12 @@ class PartialCheckpointTest {
                 }
                 rocks.delete(key(random.nextInt(KEYS)));
                 rocks.flush(flush);
+                // Otherwise the machine's speed would decide which files there are.
+                while (rocks.getLongProperty("rocksdb.compaction-pending")
+                                + rocks.getLongProperty("rocksdb.num-running-compactions")
+                        > 0) {
+                    Thread.onSpinWait();
+                }
                 if (round == 29) {
                     rocks.compactRange();
                 }

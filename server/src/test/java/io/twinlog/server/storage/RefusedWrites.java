@@ -17,8 +17,13 @@ final class RefusedWrites implements AutoCloseable {
     private final MemorySegment usual = Arena.ofAuto().allocate(JAVA_LONG, 2);
 
     RefusedWrites() {
+        this(0);
+    }
+
+    /** Refuses only the writes beyond this place in a file. */
+    RefusedWrites(long fileBytes) {
         call("getrlimit", usual);
-        call("setrlimit", Arena.ofAuto().allocateFrom(JAVA_LONG, 0, usual.getAtIndex(JAVA_LONG, 1)));
+        call("setrlimit", Arena.ofAuto().allocateFrom(JAVA_LONG, fileBytes, usual.getAtIndex(JAVA_LONG, 1)));
     }
 
     @Override

@@ -36,6 +36,7 @@ public final class Disk {
     private long readsHungUntil;
     private long scanNanos;
     private boolean full;
+    private int reserve;
     private long room = 1L << 40;
     private boolean corrupt;
     private boolean corruptAgain;
@@ -85,6 +86,17 @@ public final class Disk {
 
     public void setFull(boolean isFull) {
         full = isFull;
+    }
+
+    /** So many writes still finish once it is full, as they may on a real log store. */
+    public void setReserve(int writes) {
+        reserve = writes;
+    }
+
+    boolean takeFromReserve() {
+        boolean has = reserve > 0;
+        reserve -= has ? 1 : 0;
+        return has;
     }
 
     /** What a probe finds free. Writes do not change it. */

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} as one process has it open. It gives the least that {@link Store} promises. */
 public final class DiskStore implements Store {
+    private static final String NO_SPACE = "no space left on device";
     private static final long HANG_CHECK = 25 * Time.MILLISECOND;
     private static final byte[] ROTTEN_PART = "a block that fails its checksum".getBytes(StandardCharsets.US_ASCII);
 
@@ -81,7 +82,9 @@ public final class DiskStore implements Store {
     private void writeGroup() {
         List<Job> group = queue;
         queue = new ArrayList<>();
-        if (disk.isFull()) {
+        if (disk.isFull() && disk.takeFromReserve()) {
+            report(Fault.WRITE_FAILED, NO_SPACE);
+        } else if (disk.isFull()) {
             // A write that is reported as failed may have got through.
             group.subList(0, world.dice().nextInt(group.size() + 1)).forEach(job -> job.change.run());
             failAsFull();
@@ -348,7 +351,7 @@ public final class DiskStore implements Store {
     }
 
     private void failAsFull() {
-        fail(Fault.WRITE_FAILED, "no space left on device");
+        fail(Fault.WRITE_FAILED, NO_SPACE);
     }
 
     private void fail(Fault fault, String detail) {
@@ -358,6 +361,10 @@ public final class DiskStore implements Store {
             endReads();
         }
         endPendingWork();
+        report(fault, detail);
+    }
+
+    private void report(Fault fault, String detail) {
         Listener told = listener;
         if (told != null) {
             task.deliver(() -> told.onStoreFault(this, fault, detail));
