@@ -8,7 +8,7 @@
 A first fix applied only after `seats lost`, only with no confirmed disk at all, and only among equal voters.
 
 **Fix.** A majority does not count as sound if an old disk is ahead of all of it, and the disks in reach could elect that one (`RecoveryQuorum.oldDisksAhead`). The cluster then goes on from the newest disk if that has the flag, and otherwise waits for the flag.
-The majority still prevails if it has stayed up, or if confirmed disks overlap every majority. One confirmed disk is not enough: it may have been cut off before the commit. An old disk that was ahead and is rebuilt after all keeps its files.
+The majority still prevails if it has stayed up, or if confirmed disks overlap every majority, or disks that saw a later start of the old one do. One confirmed disk is not enough: it may have been cut off before the commit. An old disk that was ahead and is rebuilt after all keeps its files.
 Flushing the notes with each commit would have slowed every commit, and still missed the last one.
 
 **Cost.** After a power cut, one restored disk whose last entry was never committed now begins an era.

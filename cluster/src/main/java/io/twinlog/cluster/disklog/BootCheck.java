@@ -31,9 +31,12 @@ final class BootCheck {
      */
     final boolean amongStrangers;
 
+    /** What this disk remembered of the others when it was read. */
+    final List<Sighting> sightings;
+
     private final ClusterContext context;
     private final Peers peers;
-    private final Boots boots;
+    final Boots boots;
     /** The last era that this log shows to have begun on a majority. Only after that does a lock manager propose anything. */
     private final long establishedEra;
 
@@ -45,6 +48,7 @@ final class BootCheck {
         this.establishedEra = Era.of(log.positionAt(established).term());
         this.context = context;
         this.peers = peers;
+        this.sightings = sightings;
         this.disk = new Member(context.name(), booted.diskId());
         this.boots = booted.boots();
         this.begunAt = context.now();

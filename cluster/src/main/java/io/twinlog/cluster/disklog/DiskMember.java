@@ -127,7 +127,7 @@ public final class DiskMember {
         RaftLog entries = group.raft.log();
         int batchBytes = context.settings.sizes().appendBytes();
         if (mayApply() && !isGathering()) {
-            gatheringUntil = context.now() + context.intervals.heartbeat();
+
             boolean flush = tables.flushDue();
             tables.apply(entries.entriesAfter(applied(), entries.commitIndex(), batchBytes), flush, written -> {
                 if (flush) {
@@ -135,6 +135,9 @@ public final class DiskMember {
                 }
                 log.releaseAcknowledgement();
             });
+            // What did not fit into this write has waited already.
+            gatheringUntil =
+                    applied() < entries.commitIndex() ? Long.MIN_VALUE : context.now() + context.intervals.heartbeat();
         }
         group.raft.trim(applied(), batchBytes);
         group.noteApplied(applied());

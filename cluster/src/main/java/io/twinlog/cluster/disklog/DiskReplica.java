@@ -292,7 +292,8 @@ public final class DiskReplica {
     }
 
     public void review() {
-        trust.flushCounter.noteEpoch(context.config().epoch().number());
+        // The tables may be from before the last era, which the next must outrank whatever the clocks say.
+        trust.flushCounter.noteEpoch(context.newestConfig().epoch().number());
         writeFailure.review(this::mayReopen, this::recover);
         RaftLog log = log();
         if (identity != null && image != null && identity.bootstrapConfig() == null && !joining) {

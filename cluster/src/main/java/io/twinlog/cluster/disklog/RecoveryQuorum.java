@@ -4,11 +4,13 @@ import io.twinlog.cluster.Seat;
 import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.Peers;
+import io.twinlog.cluster.messages.Boots;
 import io.twinlog.cluster.messages.ClusterConfig;
 import io.twinlog.cluster.messages.DiskPhase;
 import io.twinlog.cluster.messages.DiskReport;
 import io.twinlog.cluster.messages.DiskTestimony.Trust;
 import io.twinlog.cluster.messages.NodeReport;
+import io.twinlog.cluster.messages.Sighting;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Position;
@@ -26,7 +28,14 @@ import java.util.stream.Stream;
  * that is at or beyond every entry that the disk may have helped to commit. {@code journal/old-disks.md} has the argument.
  */
 final class RecoveryQuorum {
-    private record Log(Member disk, Position last, Configuration voters, Trust trust, boolean leads) {
+    private record Log(
+            Member disk,
+            Position last,
+            Configuration voters,
+            Trust trust,
+            boolean leads,
+            Boots boots,
+            List<Sighting> sightings) {
         static Log of(Peer peer) {
             DiskReport disk = peer.report().disk();
             return new Log(
@@ -34,7 +43,16 @@ final class RecoveryQuorum {
                     disk.last(),
                     disk.configuration(),
                     peer.report().diskTestimony().trust(),
-                    peer.standing().leadsDisk());
+                    peer.standing().leadsDisk(),
+                    disk.boots(),
+                    disk.sightings());
+        }
+
+        /** Whether it saw a start of the other disk which that one does not record, and so is the later state. */
+        boolean postdates(Log other) {
+            return sightings.stream()
+                    .anyMatch(seen ->
+                            seen.disk().equals(other.disk) && other.boots.lacks(seen.bootCount(), seen.bootId()));
         }
     }
 
@@ -65,7 +83,7 @@ final class RecoveryQuorum {
             boolean selfUp) {
         this.context = context;
         this.seats = peers.seatsNotRemoved();
-        this.own = new Log(boot.disk, log.last(), log.configuration(), trust, false);
+        this.own = new Log(boot.disk, log.last(), log.configuration(), trust, false, boot.boots, boot.sightings);
         this.amongStrangers = boot.amongStrangers;
         this.knowsOurBoot = peer -> trust != Trust.SOUND || boot.isAnsweredBy(peer);
         // A leader that has restarted may have committed, after an earlier answer, an entry that it no longer holds.
@@ -226,6 +244,11 @@ final class RecoveryQuorum {
                 .orElse(Position.START));
     }
 
+    /** Whether enough witnesses could store a fence. One that too few store would depose the leader for nothing. */
+    boolean canFence() {
+        return floorFromOverlap(report -> !report.diskRefuses()).isPresent();
+    }
+
     /** @param fence the term that a witness must have flushed, so that no earlier leader can commit with its help */
     Optional<Position> floorFromOverlap(long fence) {
         return floorFromOverlap(report -> report.diskTestimony().term() >= fence);
@@ -282,7 +305,17 @@ final class RecoveryQuorum {
                 && newest(sound)
                         .voters()
                         .hasQuorum(sound.stream().map(Log::disk).toList()::contains)
-                && oldDisksAhead().noneMatch(old -> old.voters().contains(old.disk()) && canElect(old.voters()));
+                && oldDisksAhead().noneMatch(this::prevails);
+    }
+
+    private boolean prevails(Log old) {
+        List<Member> later = logs(trust -> trust == Trust.SOUND).stream()
+                .filter(sound -> sound.postdates(old))
+                .map(Log::disk)
+                .toList();
+        return old.voters().contains(old.disk())
+                && canElect(old.voters())
+                && !overlapsEveryMajority(later, old.voters().voters());
     }
 
     /**

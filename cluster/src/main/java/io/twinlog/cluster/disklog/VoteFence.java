@@ -70,9 +70,15 @@ final class VoteFence {
             restsOnOperatorsWord |= recoveryQuorum.anyoneDeclaredLost() && found.compareTo(floor) < 0;
             lowerFloor(found);
         });
-        boolean overlap = !needsEveryone && recoveryQuorum.floorFromOverlap(0).isPresent();
+        boolean overlap = !needsEveryone && recoveryQuorum.canFence();
         if (!mayTakePart() && (!needsEveryone || recoveryQuorum.goesOnWithoutUs())) {
             followMarker(recoveryQuorum);
+        }
+        // No leader feeds a node that has lost its seat, so that is no reason to depose one.
+        boolean leftOut = !context.config().allSeats().contains(context.name())
+                && recoveryQuorum.leadersLast().isPresent();
+        if (leftOut) {
+            stuckSince = Long.MAX_VALUE;
         }
         if (overlap && fence == 0 && isStuckFor(timeBeforeFence(recoveryQuorum))) {
             // A candidate needs a majority in the term before its own, so this disk cannot have voted in any term

@@ -43,6 +43,25 @@ class ErasTest {
         cluster.close();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void anEraOutranksOneThatIsAheadOfTheClocksAndOnlyInTheLogs(long seed) {
+        start(seed, 3);
+        all.forEach(node -> OldCopies.giveEpochAbove(node, 3_000_000_000_000L));
+        for (int era = 0; era < 2; era++) {
+            List<Runnable> copies = all.stream().map(OldCopies::take).toList();
+            long before = status(all.getFirst()).epoch();
+            all.forEach(SimulatedNode::cutPower);
+            copies.forEach(Runnable::run);
+            all.forEach(OldCopies::startRestored);
+            all.forEach(node -> OldCopies.giveEpochAbove(node, 0));
+            cluster.awaitReady(all);
+
+            assertThat(status(all.getFirst()).epoch()).isGreaterThan(before);
+            assertThat(status(all.getFirst()).resetCause()).isEqualTo(Era.CAUSE);
+        }
+    }
+
     /** {@code -Deras.from} and {@code -Deras.seeds} choose others. */
     static LongStream seeds() {
         long from = Long.getLong("eras.from", 0);

@@ -370,7 +370,8 @@ class OldMachinesTest {
         cluster.awaitReady(List.of(founder));
         SimulatedNode carrier = cluster.nodes().getLast();
         List<SimulatedNode> intact = cluster.nodesExcept(List.of(founder, carrier));
-        carrier.kill();
+        // A killed process could leave a beacon in its socket, which would expose the founder too soon.
+        carrier.cutPower();
         cluster.runFor(2 * SECOND);
         carrier.disks().forEach(Disk::wipe);
         cluster.heal();

@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A seat that has been removed is never needed again. */
 class RemovedSeatsTest {
@@ -41,6 +42,30 @@ class RemovedSeatsTest {
 
             cluster.awaitReady(kept);
             assertThat(cluster.await(count(cluster.connect(), "a", DISK))).isEqualTo(1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aSeatThatWasReplacedWhileDeadReturnsWithoutAFailover(long seed) {
+        try (SimulatedCluster cluster = SimulatedCluster.start(seed, 3)) {
+            SimulatedNode leader = cluster.awaitLeader();
+            SimulatedNode dead = cluster.nodesExcept(List.of(leader)).getFirst();
+            dead.kill();
+            cluster.addJoiner(cluster.nodesExcept(List.of(dead))).start();
+            assertThat(cluster.await(cluster.changeSeats(leader, cluster.nodesExcept(List.of(dead))))
+                            .done())
+                    .isTrue();
+            long term = leader.node().cluster().status().disk().term();
+
+            dead.start();
+            cluster.runFor(15 * SECOND);
+            assertThat(cluster.await(cluster.changeSeats(leader, cluster.nodes()))
+                            .done())
+                    .isTrue();
+            cluster.awaitReady(cluster.nodes());
+
+            assertThat(leader.node().cluster().status().disk().term()).isEqualTo(term);
         }
     }
 
