@@ -58,6 +58,20 @@ export class Program {
     return this;
   }
 
+  /**
+   * @template T
+   * @param {() => Promise<T>} action
+   */
+  async whilePaused(action) {
+    const group = -Number(this.child.pid);
+    process.kill(group, "SIGSTOP");
+    try {
+      return await action();
+    } finally {
+      process.kill(group, "SIGCONT");
+    }
+  }
+
   /** @param {NodeJS.Signals} signal */
   async stop(signal = "SIGKILL") {
     if (this.hasEnded || !this.child.pid) return;

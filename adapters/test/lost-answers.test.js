@@ -73,6 +73,23 @@ describe("A session on Aedes that a clean start elsewhere has ended is not resum
     assert.equal(await resumes("late"), false);
   });
 
+  test("but a clean start that timed out ends no later session, wherever it was held up", async () => {
+    for (const step of [/"op":"(check|admit)"/, /"op":"(take|admit)"/]) {
+      const [agent, adapter] = links.other;
+      let held = "";
+      /** @param {Buffer} lines */
+      const relay = (lines) => (held || step.test(`${lines}`) ? (held += lines) : agent.write(lines));
+      adapter.unpipe(agent).on("data", relay).resume();
+      await assert.rejects(site.connect(other, "refused"), { code: 3 });
+      await resumes("refused");
+      agent.write(held);
+      adapter.off("data", relay).pipe(agent);
+      await startCleanElsewhere("refused-probe");
+      await until(async () => (await site.brokersOf("refused")).length === 0);
+      assert.equal(await resumes("refused"), true);
+    }
+  });
+
   test("if an earlier clean start on Aedes was refused for its will", async () => {
     await resumes("will");
     await assert.rejects(connect(home, "will", { will: { topic: "forbidden", payload: "" } }), { code: 5 });

@@ -12,6 +12,8 @@ class Store {
   #data;
   /** These run in place of its methods. @type {Record<string | symbol, () => Promise<void>>} */
   faults = {};
+  /** How long a subscription takes. */
+  delayMs = 0;
 
   async newBroker() {
     if (!this.#data) {
@@ -21,8 +23,16 @@ class Store {
     }
     // As in aedes-persistence-redis, a process can clear only the messages that it has numbered.
     const numbered = new Set();
-    /** @type {Record<string | symbol, (client: { id: string }, packet: { messageId: number }) => Promise<unknown>>} */
+    // There, too, only the last of several equal subscriptions is answered.
+    const waiting = new Map();
+    /** @type {Record<string | symbol, (client: { id: string }, argument: any) => Promise<unknown>>} */
     const own = {
+      addSubscriptions: (client, subscriptions) =>
+        new Promise((resolve) => {
+          const key = `${client.id} ${subscriptions[0].topic}`;
+          waiting.set(key, resolve);
+          setTimeout(() => this.#data.addSubscriptions(client, subscriptions).then(waiting.get(key)), this.delayMs);
+        }),
       outgoingUpdate: (client, packet) => {
         numbered.add(`${client.id} ${packet.messageId}`);
         return this.#data.outgoingUpdate(client, packet);
@@ -34,6 +44,7 @@ class Store {
     };
     const persistence = new Proxy(this.#data, {
       get: (data, name) => this.faults[name] ?? own[name] ?? data[name]?.bind(data),
+      set: (_, name, method) => Reflect.set(own, name, method),
     });
     return Aedes.createBroker({ persistence });
   }
@@ -80,6 +91,7 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     await site.up(1);
     await Promise.all(["home", "twin", "other", "old"].map((name) => site.startAgent(name)));
     await site.twinlog("users add ada", "key");
+    await site.twinlog("users add bob", "key");
     other = (await startBroker("other", new Store())).port;
   });
 
@@ -131,6 +143,32 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     assert.equal(await resumes(home, "apart"), false);
   });
 
+  test("but not a later one in a store that the marked broker then joins", async () => {
+    const alone = await startBroker("home", new Store());
+    await resumes(alone, "moves");
+    await startCleanElsewhere("moves");
+    alone.stop();
+    const store = new Store();
+    assert.equal(await resumes(await startBroker("twin", store), "moves"), false);
+    assert.equal(await resumes(await startBroker("home", store), "moves"), true);
+  });
+
+  test("and devices that come together get in, though the store answers only one of equal calls", async () => {
+    const store = new Store();
+    const home = await startBroker("home", store);
+    store.delayMs = 200;
+    const ids = Array.from({ length: 20 }, (_, number) => `together-${number}`);
+    await Promise.all(ids.map((id) => site.connect(home.port, id, { clean: false })));
+  });
+
+  test("and a session that went with its store no longer keeps other users out", async () => {
+    const first = await startBroker("home", new Store());
+    await resumes(first, "vanished");
+    first.stop();
+    await startBroker("home", new Store());
+    await until(() => site.connect(other, "vanished", { username: "bob" }).catch(() => false));
+  });
+
   test("with its queued messages", async () => {
     const home = await startBroker("home", new Store());
     await resumes(home, "queued");
@@ -145,11 +183,14 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
   });
 
   /** @param {string[]} clientIds */
-  async function storeWithoutAdapter(clientIds, store = new Store()) {
+  async function storeWithoutAdapter(clientIds, store = new Store(), { afresh = false } = {}) {
     const plain = await store.newBroker();
     const port = await freePort();
     const server = createServer((socket) => plain.handle(socket)).listen(port, "127.0.0.1");
-    for (const clientId of clientIds) await resumes({ port }, clientId);
+    for (const clientId of clientIds) {
+      if (afresh) await (await site.connect(port, clientId)).endAsync();
+      await resumes({ port }, clientId);
+    }
     [plain, server].forEach((each) => each.close());
     return store;
   }
@@ -232,14 +273,13 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     assert.equal(await resumes(home, "again"), false);
   });
 
-  const todo = "journal/bugs/a-mark-ends-a-session-that-no-adapter-saw.md";
-  test("but not the next session, if that began without the adapter", { todo }, async () => {
+  test("but not the next session, if that began without the adapter", async () => {
     const store = new Store();
     const first = await startBroker("twin", store);
     await resumes(first, "unseen");
     await startCleanElsewhere("unseen");
     first.stop();
-    await storeWithoutAdapter(["unseen"], store);
+    await storeWithoutAdapter(["unseen"], store, { afresh: true });
     assert.equal(await resumes(await startBroker("twin", store), "unseen"), true);
   });
 });

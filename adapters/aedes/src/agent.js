@@ -1,5 +1,6 @@
 import { backOffMs, Link } from "./link.js";
 import { Topics } from "./topics.js";
+import { unless } from "./unless.js";
 
 /** @import { Message } from "./link.js" */
 
@@ -11,6 +12,14 @@ export class Refusal extends Error {
     this.reason = reason ?? code;
   }
 }
+
+/** The socket to the agent has closed before a request was answered. */
+class LostAgent extends Error {}
+
+/** More would keep new clients waiting behind them. */
+const MOST_OPEN_RESUMPTIONS = 1024;
+
+/** @typedef {{ publish: Topics, subscribe: Topics }} Rights */
 
 /** An admitted client, with its present rights. */
 export class Connection {
@@ -28,12 +37,14 @@ export class Connection {
     this.id = admission.connection;
     /** @type {string} */
     this.broker = admission.broker;
-    /** The brokers whose stored sessions a clean start has ended. @type {string[]} */
-    this.staleOn = admission.staleOn;
+    /** Whether some broker may have stored a session for its ID. @type {boolean} */
+    this.hasSessions = admission.hasSessions;
     /** @type {string} */
     this.ticket = admission.ticket;
-    this.publish = new Topics(admission.publish);
-    this.subscribe = new Topics(admission.subscribe);
+    /** @type {Topics} */
+    this.publish = admission.rights.publish;
+    /** @type {Topics} */
+    this.subscribe = admission.rights.subscribe;
     this.close = close;
     this.onRights = () => {};
   }
@@ -41,9 +52,9 @@ export class Connection {
   /** @param {Message} news */
   update(news) {
     this.ticket = news.ticket;
-    this.publish = new Topics(news.publish);
-    this.subscribe = new Topics(news.subscribe);
-    this.onRights();
+    Object.assign(this, news.rights);
+    // Otherwise its user was just revoked, and keeps its stored subscriptions.
+    if ("topics" in news) this.onRights();
   }
 
   /**
@@ -62,9 +73,14 @@ export class Agent {
   #link;
   /** @type {Map<string, Connection>} */
   #connections = new Map();
-  /** Each sends the request of an admission that still has no answer. @type {Set<() => void>} */
-  #admissions = new Set();
-  /** Each fails another request that still has no answer. @type {Set<(error: Error) => void>} */
+  /** The sets of topics that the agent has sent, by their numbers. @type {Message[]} */
+  #topics = [];
+  /** The admissions that wait for a socket. @type {Set<() => void>} */
+  #waiting = new Set();
+  /** @type {Connection[]} */
+  #unresumed = [];
+  #openResumptions = 0;
+  /** Each fails a request that still has no answer. @type {Set<(error: Error) => void>} */
   #requests = new Set();
   #sessions;
   #lostSocket = new AbortController();
@@ -80,52 +96,96 @@ export class Agent {
       warn,
       onOpen: () => this.#catchUp(),
       onFailure: () => this.#onLostSocket(),
-      onEvent: (event) => this.#obey(event),
+      onEvent: (event) => this.#obey(this.#withRights(event)),
     });
   }
 
   /**
-   * Fails with a {@link Refusal}, or if the client has left before it could be sent.
-   * @param {Message} fields those of an `admit`
-   * @param {() => void} close closes the client's connection
-   * @param {() => boolean} hasLeft a client that has left is not sent, since it might displace its own next connection
+   * Has the user checked, and only then takes the ID. It fails with a {@link Refusal}, or with the signal's reason.
+   * @param {Message} fields those of a `check`
+   * @param {object} client
+   * @param {number} client.cameAt by `performance.now()`
+   * @param {AbortSignal} client.signal withdraws the admission
+   * @param {(rights: Rights, isEntitled: boolean) => Promise<void>} client.vet fails if the client is not to have its ID
+   * @param {() => void} client.close closes the client's connection
    * @returns {Promise<Connection>}
    */
-  admit(fields, close, hasLeft) {
-    return new Promise((resolve, reject) => {
-      const send = () => {
-        if (hasLeft()) {
-          this.#admissions.delete(send);
-          return reject(new Error("the client has left"));
-        }
-        this.#link.send({ op: "admit", ...fields }, (answer) => {
-          this.#admissions.delete(send);
-          if (answer.error) return reject(new Refusal(answer.error));
-          const connection = new Connection(answer, close);
-          this.#connections.set(connection.id, connection);
-          resolve(connection);
-        });
-      };
-      this.#admissions.add(send);
-      send();
-    });
+  async admit(fields, { cameAt, signal, vet, close }) {
+    for (;;) {
+      await this.#socket(signal);
+      const lostSocket = this.#lostSocket.signal;
+      let withdraw = () => {};
+      try {
+        const { admission, rights, entitled } = await this.request({ op: "check", ...fields });
+        withdraw = () => void (lostSocket.aborted || this.#link.send({ op: "withdraw", admission }));
+        await vet(rights, entitled);
+        signal.throwIfAborted();
+        if (lostSocket.aborted) continue;
+        signal.addEventListener("abort", withdraw);
+        return await this.#ask(
+          { op: "take", admission, waitedMs: Math.round(performance.now() - cameAt) },
+          (answer) => {
+            const connection = new Connection(answer, close);
+            this.#connections.set(connection.id, connection);
+            return connection;
+          },
+        );
+      } catch (error) {
+        withdraw();
+        if (!(error instanceof LostAgent)) throw error;
+      } finally {
+        signal.removeEventListener("abort", withdraw);
+      }
+    }
+  }
+
+  /** Resolves once there is a socket. @param {AbortSignal} signal */
+  async #socket(signal) {
+    signal.throwIfAborted();
+    if (this.#link.isOpen) return;
+    let wake = () => {};
+    await unless(signal, new Promise((resolve) => this.#waiting.add((wake = () => resolve(true))))).finally(() =>
+      this.#waiting.delete(wake),
+    );
+  }
+
+  /** Sends a request that fails if the socket is lost. @param {Message} request */
+  request(request) {
+    return this.#ask(request, (answer) => answer);
   }
 
   /**
-   * Sends a request that fails if the socket is lost.
+   * @template T
    * @param {Message} request
-   * @returns {Promise<Message>}
+   * @param {(answer: Message) => T} read runs before any event that follows the answer
+   * @returns {Promise<T>}
    */
-  request(request) {
+  #ask(request, read) {
     return new Promise((resolve, reject) => {
-      if (!this.#link.isOpen) return reject(new Error("Twinlog's agent cannot be reached"));
+      if (!this.#link.isOpen) return reject(new LostAgent("Twinlog's agent cannot be reached"));
       this.#requests.add(reject);
       this.#link.send(request, (answer) => {
         this.#requests.delete(reject);
         if (answer.error) reject(new Refusal(answer.error));
-        else resolve(answer);
+        else resolve(read(this.#withRights(answer)));
       });
     });
+  }
+
+  /**
+   * Every line with topics must pass through here, since later ones name them by number.
+   * @param {Message} line
+   * @returns {Message}
+   */
+  #withRights(line) {
+    if ("topics" in line && line.subscribe)
+      this.#topics[line.topics] = { publish: line.publish, subscribe: line.subscribe };
+    const { publish, subscribe } = this.#topics[line.topics] ?? line;
+    if (!subscribe) return line;
+    return {
+      ...line,
+      rights: { publish: new Topics(publish, line.fillers), subscribe: new Topics(subscribe, line.fillers) },
+    };
   }
 
   /** @param {Connection} connection */
@@ -144,17 +204,26 @@ export class Agent {
 
   #onLostSocket() {
     this.#lostSocket.abort();
-    // This only forgets the clients that have left.
-    this.#admissions.forEach((send) => send());
-    this.#requests.forEach((fail) => fail(new Error("Twinlog's agent has gone")));
+    this.#connections.forEach((connection) => clearTimeout(connection.retry));
+    this.#requests.forEach((fail) => fail(new LostAgent("Twinlog's agent has gone")));
     this.#requests.clear();
   }
 
   #catchUp() {
     this.#lostSocket = new AbortController();
     this.#sessions.report(this.#lostSocket.signal);
-    this.#connections.forEach((connection) => this.#resume(connection, 0));
-    this.#admissions.forEach((send) => send());
+    this.#unresumed = [...this.#connections.values()];
+    this.#openResumptions = 0;
+    this.#resumeSome();
+    this.#waiting.forEach((wake) => wake());
+  }
+
+  #resumeSome() {
+    while (this.#openResumptions < MOST_OPEN_RESUMPTIONS) {
+      const connection = this.#unresumed.pop();
+      if (!connection) return;
+      if (this.#connections.has(connection.id)) this.#resume(connection, 0);
+    }
   }
 
   /**
@@ -163,8 +232,11 @@ export class Agent {
    * @param {number} failures
    */
   #resume(connection, failures) {
-    clearTimeout(connection.retry);
-    this.#link.send({ op: "resume", ticket: connection.ticket }, (answer) => {
+    this.#openResumptions++;
+    this.#link.send({ op: "resume", ticket: connection.ticket, sharedTopics: true }, (line) => {
+      const answer = this.#withRights(line);
+      this.#openResumptions--;
+      this.#resumeSome();
       if (!this.#connections.has(connection.id)) {
         this.release(connection);
       } else if (!answer.error) {

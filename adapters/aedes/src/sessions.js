@@ -2,7 +2,7 @@
 
 /**
  * What the adapter uses of Aedes's store of sessions.
- * @typedef {{ id: string }} Owner
+ * @typedef {{ id: string, withStamp?: boolean }} Owner
  * @typedef {{ messageId?: number }} Packet
  * @typedef {object} Persistence
  * @property {(client: Owner, subscriptions: { topic: string, qos: number }[]) => Promise<void>} addSubscriptions
@@ -22,18 +22,53 @@ export const RESERVED_ID = "$twinlog";
 /** @param {string} broker */
 const topicOf = (broker) => `${RESERVED_ID}/${encodeURIComponent(broker)}`;
 
+/** The store for Redis answers only one of several equal calls. @type {WeakMap<Persistence, Promise<void>>} */
+const joinings = new WeakMap();
+
 /**
  * Notes in the store that this broker uses it.
  * @param {Persistence} store
  * @param {string} broker
- * @returns {Promise<(broker: string) => boolean>} whether a broker uses it
+ * @returns {Promise<string[]>} the brokers that had done so before
  */
 export async function joinStore(store, broker) {
-  const topics = new Set((await store.subscriptionsByClient({ id: RESERVED_ID })).map(({ topic }) => topic));
-  if (!topics.has(topicOf(broker))) {
-    await store.addSubscriptions({ id: RESERVED_ID }, [{ topic: topicOf(broker), qos: 0 }]);
+  const brokers = (await store.subscriptionsByClient({ id: RESERVED_ID }))
+    .map(({ topic }) => topic.split("/"))
+    .filter((levels) => levels.length === 2 && levels[0] === RESERVED_ID)
+    .map(([, name]) => decodeURIComponent(name));
+  if (!brokers.includes(broker)) {
+    const note = () => store.addSubscriptions({ id: RESERVED_ID }, [{ topic: topicOf(broker), qos: 0 }]);
+    if (!joinings.has(store))
+      joinings.set(
+        store,
+        note().finally(() => joinings.delete(store)),
+      );
+    await joinings.get(store);
   }
-  return (other) => other === broker || topics.has(topicOf(other));
+  return brokers;
+}
+
+/** A session's stamp is one of its subscriptions, so whatever ends the session removes it. */
+const STAMP = `${RESERVED_ID}/stamp/`;
+
+/** Aedes would take a session that has only its stamp for one that is resumed. @param {Persistence} store */
+export function hideStamps(store) {
+  const read = store.subscriptionsByClient.bind(store);
+  store.subscriptionsByClient = async (owner) =>
+    (await read(owner)).filter(({ topic }) => owner.withStamp || !topic.startsWith(STAMP));
+}
+
+/** @type {(store: Persistence, id: string) => Promise<string[]>} */
+export const stampsOf = async (store, id) =>
+  (await store.subscriptionsByClient({ id, withStamp: true }))
+    .filter(({ topic }) => topic.startsWith(STAMP))
+    .map(({ topic }) => topic.slice(STAMP.length));
+
+/** @type {(store: Persistence, id: string, stamp: string) => Promise<void>} */
+export async function setStamp(store, id, stamp) {
+  const former = (await stampsOf(store, id)).map((text) => STAMP + text);
+  await store.addSubscriptions({ id }, [{ topic: STAMP + stamp, qos: 0 }]);
+  if (former.length > 0) await store.removeSubscriptions({ id }, former);
 }
 
 /** The store has this subscription of the reserved ID once these tables list all its sessions. @param {string} origin */
@@ -58,12 +93,12 @@ export async function hasUnlistedSessions(store, origin) {
 }
 
 /**
- * Whether a session that a clean start has ended is still there to be discarded.
+ * Whether the store still has a session that is stamped, or that a clean start has ended.
  * @param {Persistence} store
  * @param {Owner} owner
  */
-export async function hasEndedSession(store, owner) {
-  if ((await store.subscriptionsByClient(owner)).length > 0) return true;
+export async function hasSession(store, owner) {
+  if ((await store.subscriptionsByClient({ ...owner, withStamp: true })).length > 0) return true;
   for await (const queued of store.outgoingStream(owner)) if (queued) return true;
   // No store says whether it has unreleased messages of QoS 2.
   await store.cleanIncoming?.(owner);
@@ -75,7 +110,8 @@ export async function hasEndedSession(store, owner) {
  * @param {Client} client
  */
 export async function discardSession(store, client) {
-  await store.cleanSubscriptions(client);
+  const filters = (await store.subscriptionsByClient(client)).map(({ topic }) => topic);
+  if (filters.length > 0) await store.removeSubscriptions(client, filters);
   await store.cleanIncoming?.(client);
   // Aedes's own emptyOutgoingQueue skips the update, without which the store for Redis clears nothing.
   for await (const queued of store.outgoingStream(client)) {
@@ -83,4 +119,6 @@ export async function discardSession(store, client) {
     await store.outgoingUpdate(client, packet);
     await store.outgoingClearMessageId(client, packet);
   }
+  // The stamp goes last, so that what a crash leaves is still known to be stale.
+  await store.cleanSubscriptions(client);
 }

@@ -1,24 +1,60 @@
 /** @typedef {{ allow: string[] | null, deny: string[] }} Rules */
 
+/**
+ * @typedef {{ levels: string[], hasGaps: boolean }} Filter
+ * @typedef {{ allow: Filter[] | undefined, deny: Filter[] }} Filters
+ */
+
+/** A filter has this character and a digit in the place of each name. */
+const GAP = "\0";
+const GAPS = new RegExp(`${GAP}(\\d)`, "g");
+
+const MOST_KNOWN_FILTERS = 100_000;
+
+/** Connections share what they can, since a fleet has millions of filters and few that differ. @type {Map<string, Filter>} */
+const knownFilters = new Map();
+/** @type {WeakMap<Rules, Filters>} */
+const knownRules = new WeakMap();
+
+/** @param {string} text */
+function parse(text) {
+  if (knownFilters.size === MOST_KNOWN_FILTERS) knownFilters.clear();
+  const filter = knownFilters.get(text) ?? { levels: text.split("/"), hasGaps: text.includes(GAP) };
+  knownFilters.set(text, filter);
+  return filter;
+}
+
 /** The topics that a connection may publish or subscribe to. */
 export class Topics {
-  #allow;
-  #deny;
+  #filters;
+  #fillers;
 
-  /** @param {Rules} rules */
-  constructor({ allow, deny }) {
-    this.#allow = allow?.map((filter) => filter.split("/"));
-    this.#deny = deny.map((filter) => filter.split("/"));
+  /**
+   * @param {Rules} rules
+   * @param {string[]} [fillers] the text for each gap
+   */
+  constructor(rules, fillers) {
+    this.#filters = knownRules.get(rules) ?? { allow: rules.allow?.map(parse), deny: rules.deny.map(parse) };
+    knownRules.set(rules, this.#filters);
+    this.#fillers = fillers;
   }
 
   /** @param {string} topicOrFilter */
   include(topicOrFilter) {
-    if (!this.#allow && this.#deny.length === 0) return true;
+    const { allow, deny } = this.#filters;
+    if (!allow && deny.length === 0) return true;
     const asked = topicOrFilter.split("/");
     return (
-      !this.#deny.some((filter) => overlap(filter, asked)) &&
-      (this.#allow?.some((filter) => covers(filter, asked)) ?? true)
+      !deny.some((filter) => overlap(this.#fill(filter), asked)) &&
+      (allow?.some((filter) => covers(this.#fill(filter), asked)) ?? true)
     );
+  }
+
+  /** @param {Filter} filter */
+  #fill({ levels, hasGaps }) {
+    const fillers = this.#fillers;
+    if (!hasGaps || !fillers) return levels;
+    return levels.map((level) => (level.includes(GAP) ? level.replace(GAPS, (_, digit) => fillers[digit]) : level));
   }
 }
 

@@ -2,27 +2,21 @@ package io.twinlog.agent;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.twinlog.broker.Connection;
-import io.twinlog.broker.ConnectionListener.Why;
 import io.twinlog.broker.Request;
-import io.twinlog.broker.policy.Rights;
 import io.twinlog.protocol.Failure;
 import io.twinlog.server.json.Input;
-import io.twinlog.server.json.Json;
-import java.io.IOException;
+import java.time.Duration;
 import java.util.Base64;
-import java.util.Collection;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** The JSON of the adapters' protocol. Each output is the fields of one line. */
+/** Reads an adapter's requests. */
 final class Messages {
     /** As in MQTT. */
     private static final int MOST_PASSWORD_BYTES = 65_535;
 
     private static final int MOST_ADDRESS_CHARS = 256;
+    private static final Duration LONGEST_WAIT = Duration.ofDays(1);
     private static final List<String> OF_ADMIT = List.of(
             "id",
             "op",
@@ -39,11 +33,21 @@ final class Messages {
 
     record Admit(Request request) implements Call {}
 
+    record Check(Request request) implements Call {}
+
+    record Take(String admission, Duration waited) implements Call {}
+
+    record Withdraw(String admission) implements Call {}
+
+    record Judge(String connection, String stamp, List<String> otherBrokers) implements Call {}
+
+    record RecordSession(String connection, List<String> otherBrokers) implements Call {}
+
     record Release(String connection) implements Call {}
 
     record Discarded(String connection, List<String> otherBrokers) implements Call {}
 
-    record Resume(String ticket) implements Call {}
+    record Resume(String ticket, boolean sharesTopics) implements Call {}
 
     record Hello() implements Call {}
 
@@ -65,20 +69,46 @@ final class Messages {
         Input op = line.field("op");
         return switch (op.text()) {
             case "admit" -> new Admit(request(line.allowOnly(OF_ADMIT)));
+            case "check" -> new Check(request(line.allowOnly(OF_ADMIT)));
+            case "take" ->
+                new Take(
+                        line.allowOnly(List.of("id", "op", "admission", "waitedMs"))
+                                .field("admission")
+                                .text(),
+                        waited(line.field("waitedMs")));
+            case "withdraw" ->
+                new Withdraw(line.allowOnly(List.of("id", "op", "admission"))
+                        .field("admission")
+                        .text());
+            case "judge" ->
+                new Judge(
+                        line.allowOnly(List.of("id", "op", "connection", "stamp", "brokers"))
+                                .field("connection")
+                                .text(),
+                        line.optional("stamp", Input::text, ""),
+                        brokers(line));
+            case "record" ->
+                new RecordSession(
+                        line.allowOnly(List.of("id", "op", "connection", "brokers"))
+                                .field("connection")
+                                .text(),
+                        brokers(line));
             case "release" ->
                 new Release(line.allowOnly(List.of("id", "op", "connection"))
                         .field("connection")
                         .text());
             case "resume" ->
-                new Resume(line.allowOnly(List.of("id", "op", "ticket"))
-                        .field("ticket")
-                        .text());
+                new Resume(
+                        line.allowOnly(List.of("id", "op", "ticket", "sharedTopics"))
+                                .field("ticket")
+                                .text(),
+                        line.optional("sharedTopics", Input::bool, false));
             case "discarded" ->
                 new Discarded(
                         line.allowOnly(List.of("id", "op", "connection", "brokers"))
                                 .field("connection")
                                 .text(),
-                        line.optional("brokers", names -> names.list(Input::text), List.of()));
+                        brokers(line));
             case "hello" -> {
                 line.allowOnly(List.of("id", "op"));
                 yield new Hello();
@@ -95,9 +125,21 @@ final class Messages {
                                 .text(),
                         line.field("stored").bool());
             default ->
-                throw op.bad("expected admit, release, resume, discarded, hello, stored or audited, found "
-                        + Failure.quote(op.text()));
+                throw op.bad(
+                        "expected check, take, withdraw, judge, record, admit, release, resume, discarded, hello, stored or audited, found "
+                                + Failure.quote(op.text()));
         };
+    }
+
+    private static List<String> brokers(Input line) {
+        return line.optional("brokers", names -> names.list(Input::text), List.of());
+    }
+
+    private static Duration waited(Input millis) {
+        if (!millis.node().isNumber() || millis.node().doubleValue() < 0) {
+            throw millis.bad("expected a number of milliseconds");
+        }
+        return Duration.ofMillis(Math.min((long) millis.node().doubleValue(), LONGEST_WAIT.toMillis()));
     }
 
     private static Request request(Input line) {
@@ -129,101 +171,5 @@ final class Messages {
         } catch (IllegalArgumentException malformed) {
             throw base64.bad("expected Base64");
         }
-    }
-
-    static Json.Output answer(JsonNode id, Json.Output fields) {
-        return out -> {
-            if (id.isIntegralNumber()) {
-                out.writeFieldName("id");
-                out.writeNumber(id.asText());
-            } else {
-                out.writeStringField("id", id.textValue());
-            }
-            fields.writeTo(out);
-        };
-    }
-
-    static Json.Output admitted(String broker, String id, Connection connection, String ticket) {
-        return out -> {
-            out.writeStringField("connection", id);
-            out.writeStringField("ticket", ticket);
-            String displaced = connection.displacedOn().orElse(null);
-            if (displaced == null) {
-                out.writeNullField("displaced");
-            } else {
-                out.writeObjectFieldStart("displaced");
-                out.writeStringField("broker", displaced);
-                out.writeEndObject();
-            }
-            out.writeBooleanField("staleSession", connection.hasStaleSession());
-            writeList("staleOn", connection.staleOn(), out);
-            out.writeStringField("broker", broker);
-            write(connection.login().computeRights(), out);
-        };
-    }
-
-    static Json.Output error(String code, @Nullable String reason, @Nullable String message) {
-        return out -> {
-            out.writeObjectFieldStart("error");
-            out.writeStringField("code", code);
-            if (reason != null) {
-                out.writeStringField("reason", reason);
-            }
-            out.writeStringField("message", message);
-            out.writeEndObject();
-        };
-    }
-
-    static Json.Output changed(Connection connection, String ticket) {
-        return out -> {
-            out.writeStringField("event", "rights");
-            out.writeStringField("connection", connection.id());
-            out.writeStringField("ticket", ticket);
-            write(connection.login().computeRights(), out);
-        };
-    }
-
-    static Json.Output audit(String clientId) {
-        return out -> {
-            out.writeStringField("event", "audit");
-            out.writeStringField("client", clientId);
-        };
-    }
-
-    static Json.Output close(String id, Connection connection, Why why) {
-        return out -> {
-            out.writeStringField("event", "close");
-            out.writeStringField("connection", id);
-            out.writeStringField("why", Json.label(why));
-            if (why == Why.USER) {
-                write("publish", connection.login().computeRights().publish(), out);
-            }
-        };
-    }
-
-    private static void write(Rights rights, JsonGenerator out) throws IOException {
-        writeList("roles", rights.roles(), out);
-        out.writeStringField("tenant", rights.tenant());
-        write("publish", rights.publish(), out);
-        write("subscribe", rights.subscribe(), out);
-    }
-
-    private static void write(String field, Rights.Topics topics, JsonGenerator out) throws IOException {
-        out.writeObjectFieldStart(field);
-        writeList("allow", topics.allow(), out);
-        writeList("deny", topics.deny(), out);
-        out.writeEndObject();
-    }
-
-    private static void writeList(String field, @Nullable Collection<?> items, JsonGenerator out) throws IOException {
-        if (items == null) {
-            out.writeNullField(field);
-            return;
-        }
-        out.writeArrayFieldStart(field);
-        for (Object item : items) {
-            out.writeString(item.toString());
-        }
-        out.writeEndArray();
     }
 }

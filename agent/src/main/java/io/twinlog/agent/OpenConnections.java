@@ -35,9 +35,15 @@ final class OpenConnections {
         holders.remove(id, holder);
     }
 
-    /** Never completes once the agent is stopping. */
-    CompletableFuture<?> release(Connection connection) {
-        return keepsAll ? new CompletableFuture<>() : connection.release();
+    /** Cancels the call, or releases what it has given. Never completes once the agent is stopping. */
+    CompletableFuture<?> release(CompletableFuture<Connection> opening) {
+        if (keepsAll) {
+            return new CompletableFuture<>();
+        }
+        opening.cancel(false);
+        return opening.isCompletedExceptionally()
+                ? CompletableFuture.completedFuture(true)
+                : opening.resultNow().release();
     }
 
     void keepAll() {

@@ -28,7 +28,7 @@ final class TicketKey {
         Twinlog db = broker.db();
         if (!db.equals(source) || tickets.isCompletedExceptionally()) {
             source = db;
-            tickets = broker.ready()
+            tickets = broker.readyToResume()
                     .thenCompose(_ -> Secrets.of(db, tables, broker.name()))
                     .thenApply(key -> new Tickets(key, db.clusterId(), broker.name()));
         }

@@ -131,6 +131,15 @@ final class ArtemisSide {
         return prepared;
     }
 
+    CompletableFuture<?> stampSession(SessionStamps stamps, String clientId, @Nullable String stamp) {
+        if (stamp == null) {
+            return CompletableFuture.completedFuture(true);
+        }
+        CompletableFuture<?> stamped = BrokerTask.start(server, () -> stamps.put(clientId, stamp));
+        validation = stamped;
+        return stamped;
+    }
+
     boolean wouldResume(MqttConnectMessage connect) {
         return !connect.variableHeader().isCleanSession()
                 && StoredSession.of(server, connect.payload().clientIdentifier())

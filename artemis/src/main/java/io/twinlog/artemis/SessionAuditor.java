@@ -3,14 +3,20 @@ package io.twinlog.artemis;
 import io.twinlog.broker.SessionAudit;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolManager;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionState;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 
 /** Runs a broker's {@link SessionAudit} again and again, since Artemis tells no plugin that a session has expired. */
-record SessionAuditor(ActiveMQServer server, SessionAudit audit, LocalIds ids) implements Runnable {
+record SessionAuditor(ActiveMQServer server, SessionAudit audit, LocalIds ids, SessionStamps stamps)
+        implements Runnable {
     private static final long START_POLL_MILLIS = 100;
+
+    SessionAuditor(ActiveMQServer server, SessionAudit audit, LocalIds ids) {
+        this(server, audit, ids, new SessionStamps(server));
+    }
 
     /** Until it is interrupted. */
     @Override
@@ -25,7 +31,15 @@ record SessionAuditor(ActiveMQServer server, SessionAudit audit, LocalIds ids) i
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
         // A connection leaves its session behind, so it is looked for first.
-        return audit.run(lasting, clientId -> ids.has(clientId) || states.containsKey(clientId));
+        Predicate<String> isPresent = clientId ->
+                ids.has(clientId) || StoredSession.of(server, clientId).isPresent();
+        long rows = audit.run(lasting, isPresent);
+        try {
+            stamps.keepOnly(isPresent);
+        } catch (Exception journalHasFailed) {
+            throw new IllegalStateException(journalHasFailed);
+        }
+        return rows;
     }
 
     /** A broker with no acceptor for MQTT has not loaded its sessions. */

@@ -14,16 +14,17 @@ import io.netty.util.concurrent.FutureListener;
 import io.twinlog.broker.Connection;
 import io.twinlog.broker.ConnectionListener;
 import io.twinlog.broker.Login;
+import io.twinlog.broker.SessionClaim;
 import io.twinlog.protocol.Version;
 import io.twinlog.registry.Claimant;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -234,14 +235,24 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
                 own.takeId(),
                 taken -> ids.queue(clientId(), this, own.admittedAt(), ended, released)
                         .ifPresentOrElse(
-                                turn -> passOnAt(turn, own.hasStaleSession(), own::recordSession),
+                                turn -> then(turn, unused -> settleSession(own.session())),
                                 () -> refuse(Refusal.UNAVAILABLE)));
+    }
+
+    private void settleSession(SessionClaim claim) {
+        SessionStamps stamps = store.auditor.stamps();
+        SessionClaim.Verdict verdict = claim.judge(stamps.of(clientId()), List.of());
+        then(
+                prepareSession(verdict.isStale()),
+                prepared -> then(
+                        artemis.stampSession(stamps, clientId(), verdict.newStamp()),
+                        stamped -> passOnAfter(claim.record(List.of(), SessionClaim.StampPlace.BESIDE))));
     }
 
     private void deliverWithoutAdmission(boolean idIsFree) {
         onlyDelivers = true;
         String clientId = clientId();
-        Optional<CompletableFuture<?>> turn = idIsFree && !ids.isOvertaken(clientId, this)
+        Optional<CompletableFuture<?>> turn = idIsFree && !ids.isOvertaken(clientId, this) && mayUseSession()
                 ? ids.queue(clientId, this, Version.ZERO, ended, ended)
                 : Optional.empty();
         if (turn.isEmpty()) {
@@ -249,17 +260,19 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
             artemis.makeRoomBeside();
             idIsMadeUp = true;
         }
-        passOnAt(turn.orElse(NOW), false, () -> NOW);
+        then(turn.orElse(NOW), unused -> passOnAfter(prepareSession(false)));
     }
 
-    private void passOnAt(
-            CompletableFuture<?> turn, boolean hasStaleSession, Supplier<CompletableFuture<?>> recordSession) {
-        then(
-                turn,
-                unused -> then(
-                        artemis.prepareSession(clientId(), Objects.requireNonNull(login), hasStaleSession)
-                                .thenCompose(prepared -> recordSession.get()),
-                        recorded -> then(held.turnToReplay(), mayReplay -> awaitSession())));
+    private boolean mayUseSession() {
+        return SessionClaim.isOpenTo(claimant(), store.auditor.stamps().of(clientId()));
+    }
+
+    private CompletableFuture<?> prepareSession(boolean isStale) {
+        return artemis.prepareSession(clientId(), Objects.requireNonNull(login), isStale);
+    }
+
+    private void passOnAfter(CompletableFuture<?> sessionIsSettled) {
+        then(sessionIsSettled, settled -> then(held.turnToReplay(), mayReplay -> awaitSession()));
     }
 
     private void awaitSession() {

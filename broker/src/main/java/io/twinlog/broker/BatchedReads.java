@@ -119,11 +119,12 @@ final class BatchedReads<K, V> {
         names.forEach(this::cancel);
         inFlight.addAll(names);
         batches++;
-        var unused = table.apply(names)
+        var unused = CompletableFuture.completedFuture(names)
+                .thenCompose(table)
                 .whenCompleteAsync(
                         (rows, error) -> {
                             if (error == null) {
-                                onAnswer.accept(names, rows);
+                                Callbacks.run(() -> onAnswer.accept(names, rows));
                                 for (int i = 0; i < names.size(); i++) {
                                     answers.get(i).complete(rows.get(i));
                                 }

@@ -108,6 +108,12 @@ public final class Broker implements AutoCloseable {
     private volatile Twinlog db;
     /** Replaced after each failure. Devices that connect meanwhile wait for the present attempt. */
     private volatile CompletableFuture<Attachment> attachment = new CompletableFuture<>();
+    /** The first part of that attempt, which only reads. It is enough to judge a connection that is open already. */
+    private volatile CompletableFuture<Kicks> rules = new CompletableFuture<>();
+
+    /** Outlasts the attempts that fail, but not its client. */
+    private volatile CompletableFuture<Attachment> eventualAttachment = new CompletableFuture<>();
+
     /** Null until the present client's watches have been started. */
     private volatile @Nullable Kicks kicks;
 
@@ -178,26 +184,38 @@ public final class Broker implements AutoCloseable {
         return attachment.copy();
     }
 
+    /** Like {@link #ready}, but it is enough that it can {@linkplain #resume resume} connections, which needs no write. */
+    public CompletableFuture<?> readyToResume() {
+        return rules.copy();
+    }
+
     /**
      * Checks a client's user and limits, and gives it its ID. It fails with {@link Denied} if the rules refuse it, and nothing is
      * then left to release. Cancel it if the client leaves. Unless it succeeds, the listener hears nothing.
      */
     public CompletableFuture<Connection> admit(Request request, ConnectionListener listener) {
+        return admit(request, Duration.ZERO, listener);
+    }
+
+    /** The same, for a client that has waited this long already. */
+    public CompletableFuture<Connection> admit(Request request, Duration waited, ConnectionListener listener) {
         CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
         Connection connection = begin(new Connection(
                 this, request, Login.Kind.PASSWORD_ONCE, System.currentTimeMillis(), listener, handedOver));
+        connection.backdate(waited);
         return handOver(
                 connection,
                 connection
                         .checked()
                         .thenCompose(accepted -> connection.takeId())
-                        .thenCompose(taken -> connection.recordSession(List.of())),
+                        .thenCompose(taken -> connection.confirmDiscarded(List.of())),
                 handedOver);
     }
 
     /**
      * Goes on with a connection that an earlier {@code Broker} of this name admitted, with the rank that it had. No limit refuses
      * it. It fails with {@link Denied} if the connection must be closed, and should be tried again after any other failure.
+     * If its row cannot be put back yet, it succeeds, and the listener hears later if another connection has the ID.
      */
     public CompletableFuture<Connection> resume(Resumption earlier, ConnectionListener listener) {
         CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
@@ -209,12 +227,21 @@ public final class Broker implements AutoCloseable {
         Connection connection =
                 begin(new Connection(this, request, Login.Kind.SAME_HASH, earlier.connectedAt(), listener, handedOver));
         return handOver(
-                connection, connection.checked().thenCompose(accepted -> connection.resume(earlier)), handedOver);
+                connection,
+                rules.thenCompose(
+                        known -> connection.accepted().thenCompose(accepted -> connection.resume(earlier, known))),
+                handedOver);
     }
 
     /** Begins an admission whose steps the caller takes. It must {@linkplain Connection#release release} it, whatever comes of them. */
     public Connection connect(Request request, ConnectionListener listener) {
         return begin(new Connection(this, request, settings.logins, System.currentTimeMillis(), listener, NOW));
+    }
+
+    /** Like {@link #connect}, for a broker that has only Twinlog's users, and never asks for {@link Logins#rolesInUse}. */
+    public Connection connectKnownUser(Request request, ConnectionListener listener) {
+        return begin(
+                new Connection(this, request, Login.Kind.PASSWORD_ONCE, System.currentTimeMillis(), listener, NOW));
     }
 
     private Connection begin(Connection connection) {
@@ -255,6 +282,10 @@ public final class Broker implements AutoCloseable {
         return attachment;
     }
 
+    CompletableFuture<Attachment> eventualAttachment() {
+        return eventualAttachment;
+    }
+
     private synchronized void attach() {
         if (closed) {
             return;
@@ -264,18 +295,26 @@ public final class Broker implements AutoCloseable {
         Registry.Builder registry = new Devices(client, tables)
                 .registry(settings.name)
                 .ttl(settings.ttl)
-                .check(Sessions.reading(tables));
-        attachment = BrokerTables.createBesideTheRegistry(client, tables)
+                .check(Sessions.checking(tables));
+        CompletableFuture<Attachment> eventual =
+                eventualAttachment.isDone() ? new CompletableFuture<>() : eventualAttachment;
+        eventualAttachment = eventual;
+        rules = NOW.thenCompose(now -> BrokerTables.createBesideTheRegistry(client, tables))
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(withAdvice(error)))
                 .thenCompose(created -> watch(client))
-                .thenCompose(watching -> watching.list()
-                        .thenCompose(listed -> unlistedSessions.read(client))
-                        .thenCompose(read -> registry.openAsync())
-                        .thenApply(open -> new Attachment(
-                                open,
-                                new ConnectionCounts(client, open, tables, this::makeTablesAgain),
-                                new Sessions(open, tables, client.clusterId()),
-                                watching)));
+                .thenCompose(watching -> watching.list().thenApply(listed -> watching));
+        attachment = rules.thenCompose(watching -> unlistedSessions
+                .read(client)
+                .thenCompose(read -> registry.openAsync())
+                .thenApply(open -> {
+                    Attachment opened = new Attachment(
+                            open,
+                            new ConnectionCounts(client, open, tables, this::makeTablesAgain),
+                            new Sessions(open, tables, client.clusterId()),
+                            watching);
+                    eventual.complete(opened);
+                    return opened;
+                }));
         var unused = attachment
                 .thenCompose(opened -> {
                     lastProblem = null;
@@ -334,22 +373,42 @@ public final class Broker implements AutoCloseable {
         if (closed) {
             return;
         }
+        String problem = noteProblem(cause);
+        IN_A_SECOND.execute(Rows.is(cause, ErrorCode.INCOMPATIBLE) ? () -> leaveCluster(problem) : this::attach);
+    }
+
+    private String noteProblem(Throwable cause) {
         String problem = String.valueOf(cause.getMessage());
         if (!problem.equals(lastProblem)) {
             LOG.warn("MQTT clients are refused until Twinlog can be used: {}", problem);
         }
         lastProblem = problem;
-        IN_A_SECOND.execute(Rows.is(cause, ErrorCode.INCOMPATIBLE) ? () -> reconnect(problem) : this::attach);
+        return problem;
     }
 
-    private synchronized void reconnect(String refusal) {
-        if (!closed) {
+    private synchronized void leaveCluster(String refusal) {
+        Callbacks.run(() -> {
             firstAddress = addresses.after(firstAddress, refusal, db.seats());
             db.close();
-            db = settings.client.apply(addresses.beginningAt(firstAddress)).connect();
-            kicks = null;
-            attach();
+        });
+        eventualAttachment.completeExceptionally(TwinlogException.closed());
+        kicks = null;
+        reconnect();
+    }
+
+    /** Making a client reads files, which may be missing for a while. */
+    private synchronized void reconnect() {
+        if (closed) {
+            return;
         }
+        try {
+            db = settings.client.apply(addresses.beginningAt(firstAddress)).connect();
+        } catch (RuntimeException | Error failure) {
+            noteProblem(failure);
+            IN_A_SECOND.execute(this::reconnect);
+            return;
+        }
+        attach();
     }
 
     private static Consumer<String> warningsNowAndThen() {
@@ -376,6 +435,7 @@ public final class Broker implements AutoCloseable {
     /** Like {@link #close}, but its rows stay until its lease runs out, for a successor that will resume its connections. */
     public synchronized void abandon() {
         closed = true;
+        eventualAttachment.completeExceptionally(TwinlogException.closed());
         logins.close();
         db.close();
     }

@@ -35,6 +35,6 @@ public final class BrokerTables {
                 Secrets.definition(tables))) {
             made = made.thenCompose(before -> db.tables().createAsync(table));
         }
-        return made;
+        return made.thenCompose(all -> Sessions.addColumns(db, tables));
     }
 }

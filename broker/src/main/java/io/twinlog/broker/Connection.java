@@ -14,12 +14,14 @@ import io.twinlog.registry.Listener;
 import io.twinlog.registry.Loss;
 import io.twinlog.registry.Registration;
 import io.twinlog.registry.Standing;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * One client's connection to a broker: its login, its places under the limits, and its client ID. Safe on any thread.
  *
  * <p>{@link Broker#admit} takes it through all its steps. A broker with checks of its own starts from {@link Broker#connect}, and
- * waits for {@link #checked}, {@link #takeId} and {@link #recordSession} in turn.
+ * goes through {@link #checked}, {@link #takeId} and {@link #session} in turn. Until it takes the ID, it changes nothing for anybody else.
  */
 public final class Connection {
     private static final CompletableFuture<?> DONE = CompletableFuture.completedFuture(true);
@@ -48,7 +50,7 @@ public final class Connection {
     private volatile @Nullable CompletableFuture<Arrival> arrival;
 
     private volatile @Nullable String displacedOn;
-    private volatile Sessions.Holders sessions = Sessions.Holders.NONE;
+    private volatile @Nullable SessionClaim session;
 
     // The rest is guarded by this object.
     /** Belongs to {@link Kicks}. */
@@ -57,13 +59,18 @@ public final class Connection {
     private Map<Subject, ConnectionCounts.Place> places = Map.of();
     private boolean hasAskedForId;
     private boolean isClosed;
+
+    /** Set while they follow it. */
+    private @Nullable Kicks kicks;
     /** The one that its row was written with. */
     private @Nullable String tenant;
 
     private @Nullable CompletableFuture<Admission> admission;
     private @Nullable Registration registration;
-    /** Set while it is being resumed. */
-    private @Nullable CompletableFuture<Boolean> restored;
+    /** @param judged completes once its row is back, or has to wait */
+    private record Resumed(Standing standing, CompletableFuture<Boolean> judged) {}
+
+    private @Nullable Resumed resumed;
 
     private @Nullable CompletableFuture<?> released;
 
@@ -80,8 +87,14 @@ public final class Connection {
         this.listener = listener;
         this.handedOver = handedOver;
         var unused = handedOver.thenRun(() -> this.handedOver = DONE);
-        this.attachment = broker.attachment();
-        this.arrival = attachment.thenApply(open -> open.registry().arrive());
+        if (kind == Login.Kind.SAME_HASH) {
+            this.attachment = broker.eventualAttachment();
+        } else {
+            long cameAt = System.nanoTime();
+            this.attachment = broker.attachment();
+            this.arrival = attachment.thenApply(
+                    open -> open.registry().arrive().backdated(Duration.ofNanos(System.nanoTime() - cameAt)));
+        }
         this.login = new Login(kind, request.user(), request.password(), request.clientId(), events);
     }
 
@@ -91,7 +104,7 @@ public final class Connection {
 
     /** An ID that no other connection has ever had, and that a resumption keeps. Only once it has its client ID. */
     public String id() {
-        return registration().connection();
+        return standing().connection();
     }
 
     /** Of two admissions of a client ID, the later has the higher version. Only once it has its client ID. */
@@ -123,13 +136,13 @@ public final class Connection {
         return new Resumption(standing(), row.roles(), row.tenant(), request.address(), connectedAt, hash);
     }
 
-    private synchronized Registration registration() {
-        return Objects.requireNonNull(registration, "the connection has not taken its client ID");
-    }
-
     /** Completes once its user is accepted, or is left to the broker. It fails with {@link Denied} if it is neither. */
     public CompletableFuture<?> checked() {
-        return attachment.thenCompose(open -> login.verdict).thenAccept(verdict -> {
+        return attachment.thenCompose(open -> accepted());
+    }
+
+    CompletableFuture<?> accepted() {
+        return login.verdict.thenAccept(verdict -> {
             if (verdict == Login.Verdict.BAD_USER) {
                 throw badUser();
             } else if (verdict == Login.Verdict.BAD_ID) {
@@ -152,30 +165,48 @@ public final class Connection {
         return noted;
     }
 
+    /** Says how long the client has waited by now, if it came before the broker made this connection. See {@link Arrival#backdated}. */
+    public void backdate(Duration waited) {
+        long cameAt = System.nanoTime() - waited.toNanos();
+        arrival = Objects.requireNonNull(arrival)
+                .thenApply(noted -> noted.backdated(Duration.ofNanos(System.nanoTime() - cameAt)));
+    }
+
     /** Takes its places under the limits, and then its client ID. Call it once, after it is {@link #checked}. */
     public CompletableFuture<?> takeId() {
         return attachment
                 .thenCompose(open -> takePlaces(open, false)
                         .thenCompose(placed -> Objects.requireNonNull(arrival))
-                        .thenCompose(this::askForId)
-                        .thenAccept(admitted -> {
-                            sessions =
-                                    open.sessions().holdersIn(admitted.result()).withAll(sessions.current());
-                            arrival = null;
-                            displacedOn = admitted.displaced()
-                                    .map(owner -> owner.broker().intern())
-                                    .orElse(null);
-                            keep(admitted.registration());
-                        }))
+                        .thenCompose(came -> claimId(open, came)))
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(explain(error)));
+    }
+
+    private CompletableFuture<?> claimId(Attachment open, Arrival came) {
+        Holders unlisted = broker.unlistedSessions().holdersBesides(broker.name());
+        return askForId(came).thenAccept(admitted -> {
+            Holders holders = open.sessions().holdersIn(admitted.result()).withAll(unlisted.current());
+            session = new SessionClaim(broker, open.sessions(), request, admitted.registration(), holders);
+            arrival = null;
+            displacedOn =
+                    admitted.displaced().map(owner -> owner.broker().intern()).orElse(null);
+            keep(admitted.registration());
+            followKicks(open.kicks());
+            if (request.cleanStart()
+                    && holders.begunAt() != null
+                    && came.mayBeOvertakenBy(holders.begunAt().version())) {
+                throw TwinlogException.of(
+                        ErrorCode.UNAVAILABLE,
+                        "this clean start was delayed, and the device may have begun a session meanwhile");
+            }
+        });
     }
 
     private Throwable explain(Throwable error) {
         if (Rows.is(error, ErrorCode.TOO_LARGE)) {
             return new Denied(Reason.BAD_ID, "the client ID is too long");
         } else if (Rows.is(error, ErrorCode.ABORTED)) {
-            return new Denied(Reason.ID_IN_USE, "the client ID is in use");
-        } else if (Rows.is(error, ErrorCode.NO_SUCH_TABLE)) {
+            return new Denied(Reason.ID_IN_USE, ((TwinlogException) TwinlogException.unwrap(error)).detail());
+        } else if (Rows.is(error, ErrorCode.NO_SUCH_TABLE) || Rows.is(error, ErrorCode.NO_SUCH_COLUMN)) {
             broker.makeTablesAgain();
         }
         return error;
@@ -214,7 +245,7 @@ public final class Connection {
 
     private synchronized CompletableFuture<Admission> askForId(Arrival came) {
         requireWanted();
-        sessions = broker.unlistedSessions().holdersBesides(broker.name());
+
         Arrival ofUser = came.as(login.claimant());
         admission = request.takesOver()
                 ? ofUser.admitAsync(clientId(), arguments(), events)
@@ -223,7 +254,7 @@ public final class Connection {
     }
 
     private synchronized Arguments arguments() {
-        return Devices.arguments(tenant, request.address(), connectedAt);
+        return Devices.arguments(tenant, request.address(), connectedAt).add(Sessions.argumentFor(login.claimant()));
     }
 
     private synchronized void requireWanted() {
@@ -234,17 +265,32 @@ public final class Connection {
         }
     }
 
-    private void keep(Registration held) {
+    private synchronized void keep(Registration held) {
+        registration = held;
+        admission = null;
+        if (released != null) {
+            held.release();
+        }
+    }
+
+    private void followKicks(Kicks known) {
         synchronized (this) {
-            registration = held;
-            admission = null;
             if (released != null) {
-                held.release();
                 return;
             }
-            attachment.join().kicks().follow(this);
+            kicks = known;
+            known.follow(this);
         }
-        attachment.join().kicks().check(this);
+        known.check(this);
+    }
+
+    /** For a broker that keeps a stamp with each stored session. Only once it has taken its client ID. */
+    public SessionClaim session() {
+        SessionClaim claim = session;
+        if (claim == null) {
+            throw TwinlogException.of(ErrorCode.UNAVAILABLE, "a resumed connection cannot begin a session");
+        }
+        return claim;
     }
 
     /**
@@ -257,54 +303,59 @@ public final class Connection {
 
     /** All the brokers whose sessions a clean start has ended, be it this one. It matters to brokers that share their sessions. */
     public List<String> staleOn() {
-        return (request.cleanStart() ? sessions.after(request, broker.name(), List.of()) : sessions).staleBrokers();
+        return session == null ? List.of() : session().staleOn();
     }
 
     /** Records on disk that the stale sessions of these brokers are gone for good. Refuse the client if it fails. */
     public CompletableFuture<?> confirmDiscarded(Collection<String> brokers) {
-        return login.kind == Login.Kind.SAME_HASH
-                ? CompletableFuture.failedFuture(
-                        TwinlogException.of(ErrorCode.UNAVAILABLE, "a resumed connection cannot begin a session"))
-                : recordSession(brokers);
+        return DONE.thenCompose(now -> session().recordUnstamped(brokers));
     }
 
-    /**
-     * Records on disk what its request does to the ID's stored sessions, and that this broker has discarded its stale one. Most
-     * requests change nothing, and cost nothing.
-     */
-    public CompletableFuture<?> recordSession() {
-        return recordSession(List.of(broker.name()));
-    }
-
-    CompletableFuture<?> recordSession(Collection<String> discarded) {
-        Sessions.Holders next = sessions.after(request, broker.name(), discarded);
-        boolean mayBeUnlisted = request.keepsSession() && broker.sessionAudit().isForgetting(clientId());
-        return next.equals(sessions) && !mayBeUnlisted
-                ? CompletableFuture.completedFuture(true)
-                : attachment.thenCompose(open -> open.sessions().write(registration(), next));
-    }
-
-    /** Waits for as long as it takes to put its row back. */
-    CompletableFuture<?> resume(Resumption earlier) {
-        Rights rights = login.computeRights();
-        Attachment open = attachment.join();
-        if (!rights.roles().containsAll(earlier.roles()) || !Objects.equals(rights.tenant(), earlier.tenant())) {
+    /** Completes once its row is back, or has to wait. Its user's changes and its kicks reach it from the start. */
+    CompletableFuture<?> resume(Resumption earlier, Kicks known) {
+        if (!login.roles().orElse(Set.of()).containsAll(earlier.roles())
+                || !Objects.equals(login.tenant(), earlier.tenant())) {
             throw new Denied(Reason.BAD_USER, "the user has lost a role, or has another tenant");
-        } else if (open.kicks().ends(earlier.standing())) {
-            throw new Denied(Reason.KICKED, "the connection was kicked");
         }
-        CompletableFuture<Boolean> back = new CompletableFuture<>();
+        Resumed resuming = new Resumed(earlier.standing(), new CompletableFuture<>());
         synchronized (this) {
-            restored = back;
+            requireWanted();
+            resumed = resuming;
+            tenant = earlier.tenant();
         }
-        return takePlaces(open, true)
-                .thenCompose(counted -> open.registry().resumeAsync(earlier.standing(), arguments(), events))
-                .thenAccept(this::keep)
-                .thenCompose(kept -> back);
+        followKicks(known);
+        if (!attachment.isDone()) {
+            resuming.judged.complete(true);
+        }
+        putBack(resuming, 0);
+        return resuming.judged;
     }
 
-    Standing standing() {
-        return registration().standing();
+    private void putBack(Resumed resuming, int failures) {
+        var unused = attachment
+                .thenCompose(open -> takePlaces(open, true)
+                        .thenCompose(counted -> open.registry().resumeAsync(resuming.standing, arguments(), events)))
+                .whenComplete((held, error) -> {
+                    if (error == null) {
+                        keep(held);
+                    } else if (Rows.is(error, ErrorCode.UNAVAILABLE)) {
+                        resuming.judged.complete(true);
+                        broker.db().threads().backOff(failures, () -> putBack(resuming, failures + 1));
+                    } else {
+                        close(Why.CLOSED);
+                    }
+                });
+    }
+
+    synchronized Standing standing() {
+        return resumed != null
+                ? resumed.standing
+                : Objects.requireNonNull(registration, "the connection has not taken its client ID")
+                        .standing();
+    }
+
+    private synchronized Optional<CompletableFuture<Boolean>> resuming() {
+        return Optional.ofNullable(resumed).map(Resumed::judged);
     }
 
     void close(Why why) {
@@ -314,7 +365,17 @@ public final class Connection {
             }
             isClosed = true;
         }
-        var unused = handedOver.thenRun(() -> listener.onClose(why));
+        resuming().ifPresent(judged -> judged.completeExceptionally(refusalFor(why)));
+        var unused = handedOver.thenRun(() -> Callbacks.run(() -> listener.onClose(why)));
+    }
+
+    private static RuntimeException refusalFor(Why why) {
+        return switch (why) {
+            case DISPLACED -> new Denied(Reason.ID_IN_USE, "a later connection has the client ID");
+            case KICKED -> new Denied(Reason.KICKED, "the connection was kicked");
+            case USER -> badUser();
+            case CLOSED -> TwinlogException.of(ErrorCode.UNAVAILABLE, "the broker's registry has closed");
+        };
     }
 
     /**
@@ -332,8 +393,10 @@ public final class Connection {
             broker.logins().end(login);
             unanswered = admission;
             gone = CompletableFuture.completedFuture(true);
+            if (kicks != null) {
+                kicks.forget(this);
+            }
             if (registration != null) {
-                attachment.join().kicks().forget(this);
                 registration.release();
                 gone = registration.gone().toCompletableFuture();
             }
@@ -361,36 +424,30 @@ public final class Connection {
             boolean hasOtherTenant;
             synchronized (Connection.this) {
                 hasAsked = hasAskedForId;
-                hasOtherTenant = !Objects.equals(tenant, login.tenant());
+                hasOtherTenant = (hasAsked || resumed != null) && !Objects.equals(tenant, login.tenant());
             }
-            if (hasAsked && hasOtherTenant) {
+            if (hasOtherTenant) {
                 close(Why.USER);
                 return;
             } else if (hasAsked) {
                 var unused = count(attachment.join(), true);
             }
-            var unused = handedOver.thenRun(listener::onChanged);
+            var unused = handedOver.thenRun(() -> Callbacks.run(listener::onChanged));
         }
 
         @Override
         public void onLost(Loss why) {
-            resuming()
-                    .ifPresent(back -> back.completeExceptionally(
-                            why == Loss.DISPLACED
-                                    ? new Denied(Reason.ID_IN_USE, "a later connection has the client ID")
-                                    : TwinlogException.of(ErrorCode.UNAVAILABLE, "the broker's registry has closed")));
             close(why == Loss.DISPLACED ? Why.DISPLACED : Why.CLOSED);
         }
 
         @Override
         public void onRestored() {
-            resuming().ifPresent(back -> back.complete(true));
+            resuming().ifPresent(judged -> judged.complete(true));
         }
 
-        private Optional<CompletableFuture<Boolean>> resuming() {
-            synchronized (Connection.this) {
-                return Optional.ofNullable(restored);
-            }
+        @Override
+        public void onDelayed() {
+            resuming().ifPresent(judged -> judged.complete(true));
         }
 
         @Override

@@ -2,6 +2,8 @@ package io.twinlog.broker;
 
 import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.broker.policy.Rights;
+import io.twinlog.broker.policy.RightsTemplate;
+import io.twinlog.broker.policy.TopicPattern;
 import io.twinlog.registry.Claimant;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -74,6 +76,9 @@ public final class Login extends Chain<Login> {
     @Nullable
     PasswordHash match;
 
+    /** How often it has lost its match. Each time, the search for the next has a deadline of its own. */
+    int rehashes;
+
     /** Set while the broker's own checks alone stand for it. */
     volatile boolean isExternal;
     /** Null before a row has accepted it, and once it is revoked. */
@@ -87,6 +92,10 @@ public final class Login extends Chain<Login> {
 
     /** What it was last accepted with. */
     record Grant(User row, @Nullable PasswordHash hash) {
+        boolean isBackedBy(User later) {
+            return hash == null || later.passwords().contains(hash);
+        }
+
         boolean hasHashAndRolesOf(Grant other) {
             return Objects.equals(hash, other.hash) && row.roles().equals(other.row.roles());
         }
@@ -166,6 +175,14 @@ public final class Login extends Chain<Login> {
     public Rights computeRights() {
         Grant last = grant;
         return last == null ? rights : last.row.rights(user, clientId);
+    }
+
+    /** Its {@link #rights} in a form that it shares with others. Empty if it was refused or revoked. */
+    public Optional<RightsTemplate.Filled> rightsTemplate() {
+        return Optional.ofNullable(grant)
+                .map(last -> RightsTemplate.of(
+                        new TopicPattern.Names(user, clientId, last.row.tenant()),
+                        last.row.policies().values()));
     }
 
     @Nullable

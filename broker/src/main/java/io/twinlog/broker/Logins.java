@@ -236,8 +236,8 @@ public final class Logins implements AutoCloseable {
     }
 
     private void stepRound() {
-        reads.stepRound();
         thread.after(times.round, this::stepRound);
+        reads.stepRound();
     }
 
     private void onAnswer(List<String> users, List<User> rows) {
@@ -259,7 +259,7 @@ public final class Logins implements AutoCloseable {
             }
         }
         if (!former.isEmpty()) {
-            onNewRows.accept(changed);
+            Callbacks.run(() -> onNewRows.accept(changed));
         }
         former.forEach((user, row) -> judgeAll(Objects.requireNonNull(accounts.get(user)), row));
     }
@@ -302,8 +302,9 @@ public final class Logins implements AutoCloseable {
         User row = account.row;
         if (login.match != null) {
             login.match = null;
+            int rehash = ++login.rehashes;
             thread.after(times.rehash, () -> {
-                if (login.match == null) {
+                if (login.match == null && login.rehashes == rehash) {
                     refuse(login, Verdict.BAD_USER);
                 }
             });
@@ -356,7 +357,7 @@ public final class Logins implements AutoCloseable {
             login.grant = next;
             login.isExternal = false;
             if (listener != null && login.verdict.isDone()) {
-                listener.onChanged();
+                Callbacks.run(listener::onChanged);
             }
         }
     }
@@ -367,11 +368,12 @@ public final class Logins implements AutoCloseable {
         refuse(login, Verdict.BAD_USER);
     }
 
-    /** Revokes a login that was accepted before, or is external. Its will is then judged by what is left of its user. */
+    /** Revokes a login that was accepted before, or is external. Its will is then judged by what is left of its user, if that still has its password. */
     private void refuse(Login login, Verdict why) {
         Login.Listener listener = login.grant == null && !login.isExternal ? null : login.listener;
-        if (listener != null && login.grant != null) {
-            login.rights = Objects.requireNonNull(accounts.get(login.user)).row.rights(login.user, login.clientId);
+        User row = login.account == null ? User.MISSING : login.account.row;
+        if (listener != null && login.grant != null && login.grant.isBackedBy(row)) {
+            login.rights = row.rights(login.user, login.clientId);
         } else if (listener != null) {
             login.rights = Rights.NONE;
         } else {
@@ -382,7 +384,7 @@ public final class Logins implements AutoCloseable {
         login.isExternal = false;
         login.onVerdict(why);
         if (listener != null) {
-            listener.onRevoked();
+            Callbacks.run(listener::onRevoked);
         }
     }
 

@@ -4,7 +4,6 @@ import static io.twinlog.broker.UnlistedSessions.ANY_CLIENT;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.Terms.not;
 
-import io.twinlog.broker.Sessions.Holders;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Page;
 import io.twinlog.client.Result;
@@ -168,9 +167,11 @@ public final class SessionAudit {
                 .isPresent();
     }
 
-    /** Like {@link #run}, for a broker that cannot list its sessions. It removes only the marks of clean starts that ended none. */
+    /** Like {@link #run}, for a broker that cannot list its sessions. It asks only about those that are marked or stamped. */
     public long forgetEnded(Predicate<String> isPresent) throws InterruptedException {
-        return forget((clientId, holders) -> holders.isStaleOn(broker.name()), isPresent);
+        return forget(
+                (clientId, holders) -> holders.isStaleOn(broker.name()) || holders.isStampedOn(broker.name()),
+                isPresent);
     }
 
     private synchronized long forget(BiPredicate<String, Holders> isCandidate, Predicate<String> isPresent)
@@ -200,7 +201,7 @@ public final class SessionAudit {
         return kept;
     }
 
-    /** Lists those that have no row, in one call. Returns those whose rows lack this broker. */
+    /** Lists those that have no row, in one call. Returns those whose rows must be corrected. */
     private List<String> listIfNew(List<String> clientIds) {
         Steps steps = new Steps();
         Map<String, RowStep> rows = new HashMap<>();
@@ -213,7 +214,11 @@ public final class SessionAudit {
             rows.put(clientId, row);
         }
         Result result = broker.db().run(steps);
-        rows.values().removeIf(row -> result.row(row).map(this::lists).orElse(true));
+        rows.values()
+                .removeIf(row -> result.row(row)
+                        .map(this::holdersIn)
+                        .map(listed -> listed.with(broker.name()).equals(listed))
+                        .orElse(true));
         return List.copyOf(rows.keySet());
     }
 
@@ -226,10 +231,7 @@ public final class SessionAudit {
     }
 
     private Columns rowOf(String clientId, Holders holders) {
-        return with("client", clientId)
-                .and("current", String.join(",", holders.current()))
-                .and("stale", String.join(",", holders.stale()))
-                .and("cluster", broker.db().clusterId());
+        return Sessions.rowOf(clientId, holders, broker.db().clusterId());
     }
 
     private static void inBatches(List<String> clientIds, Consumer<List<String>> action) {
@@ -255,7 +257,7 @@ public final class SessionAudit {
         Holders next = isPresent.test(clientId) ? listed.with(broker.name()) : listed.without(broker.name());
         if (next.equals(listed)) {
             return;
-        } else if (next.equals(Holders.NONE)) {
+        } else if (next.isEmpty()) {
             transaction.delete(table, with("client", clientId));
         } else {
             transaction.upsert(table, rowOf(clientId, next));

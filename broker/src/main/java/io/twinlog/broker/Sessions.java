@@ -2,25 +2,31 @@ package io.twinlog.broker;
 
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.client.Terms.any;
+import static io.twinlog.client.Terms.equal;
+import static io.twinlog.client.Terms.not;
+import static io.twinlog.client.Terms.value;
 import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.protocol.ColumnType.STRING;
 
 import io.twinlog.client.Arguments;
+import io.twinlog.client.Columns;
 import io.twinlog.client.Result;
 import io.twinlog.client.Row;
 import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.StepResult;
+import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.program.Expression;
 import io.twinlog.registry.Claim;
+import io.twinlog.registry.Claimant;
 import io.twinlog.registry.Operation;
 import io.twinlog.registry.Registration;
 import io.twinlog.registry.Registry;
-import java.net.URLDecoder;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -30,88 +36,37 @@ import java.util.function.BiConsumer;
  * is read in the ID's admission, and written by the connection that has the ID, or by a {@link SessionAudit}.
  */
 final class Sessions {
-    /** The brokers whose stored sessions still count, and those that must discard theirs. */
-    record Holders(Set<String> current, Set<String> stale) {
-        static final Holders NONE = new Holders(Set.of(), Set.of());
+    /** The reason with which an admission is aborted. */
+    static final String OF_ANOTHER_USER = "another user has stored a session for the client ID";
 
-        List<String> staleBrokers() {
-            return stale.isEmpty()
-                    ? List.of()
-                    : stale.stream()
-                            .map(item -> URLDecoder.decode(item, StandardCharsets.UTF_8))
-                            .toList();
-        }
+    /** They are added to the table, so that brokers which know it without them can still open it. */
+    private static final TableChange ADDED_COLUMNS = TableChange.NONE
+            .add("stamped", STRING)
+            .add("user", STRING)
+            .add("begunAt", STRING)
+            .add("endedAt", STRING);
 
-        boolean has(String broker) {
-            return current.contains(item(broker)) || isStaleOn(broker);
-        }
+    /** In the order of {@link #valuesOf}. */
+    private static final List<String> COLUMNS =
+            List.of("current", "stale", "stamped", "user", "begunAt", "endedAt", "cluster");
 
-        boolean isStaleOn(String broker) {
-            return stale.contains(item(broker));
-        }
+    /** An admission's argument after those of {@link Devices}: its user, or null if that is entitled to the ID. */
+    private static final int UNENTITLED_USER = 3;
 
-        Holders with(String broker) {
-            return withAll(Set.of(item(broker)));
-        }
-
-        /** A stale session stays so. */
-        Holders withAll(Set<String> items) {
-            if (items.isEmpty()) {
-                return this;
-            }
-            Holders more = new Holders(new HashSet<>(items), stale);
-            more.current.removeAll(stale);
-            more.current.addAll(current);
-            return more;
-        }
-
-        Holders without(String broker) {
-            Holders rest = new Holders(new HashSet<>(current), new HashSet<>(stale));
-            rest.current.remove(item(broker));
-            rest.stale.remove(item(broker));
-            return rest;
-        }
-
-        /** A name may have commas and spaces. */
-        private static String item(String broker) {
-            return URLEncoder.encode(broker, StandardCharsets.UTF_8);
-        }
-
-        /** Once this broker has taken the request, and the stale sessions of some brokers were discarded. */
-        Holders after(Request request, String broker, Collection<String> discarded) {
-            if (equals(NONE) && !request.keepsSession()) {
-                return this;
-            }
-            Set<String> counting = new HashSet<>(current);
-            Set<String> ended = new HashSet<>(stale);
-            if (request.cleanStart()) {
-                counting.stream().filter(other -> !other.equals(item(broker))).forEach(ended::add);
-                // The client may yet leave before this broker has discarded its own session.
-                counting.retainAll(Set.of(item(broker)));
-            }
-            discarded.forEach(name -> ended.remove(item(name)));
-            if (request.keepsSession() && !ended.contains(item(broker))) {
-                counting.add(item(broker));
-            }
-            return new Holders(counting, ended);
-        }
-    }
-
+    final long clusterId;
     private final Operation put;
     private final Operation delete;
-    private final long clusterId;
 
     Sessions(Registry registry, String tables, long clusterId) {
         this.clusterId = clusterId;
         String table = definition(tables).name();
-        put = registry.prepare((steps, claim) -> steps.put(
-                        table,
-                        with("client", claim.clientId())
-                                .and("current", claim.arg(0))
-                                .and("stale", claim.arg(1))
-                                .and("cluster", claim.arg(2))
-                                .and("writer", claim.connection()))
-                .quiet());
+        put = registry.prepare((steps, claim) -> {
+            Columns row = with("client", claim.clientId()).and("writer", claim.connection());
+            for (int i = 0; i < COLUMNS.size(); i++) {
+                row = row.and(COLUMNS.get(i), claim.arg(i));
+            }
+            steps.put(table, row).quiet();
+        });
         delete = registry.prepare((steps, claim) ->
                 steps.delete(table, with("client", claim.clientId())).quiet());
     }
@@ -127,9 +82,35 @@ final class Sessions {
                 .build();
     }
 
-    /** The first step of each admission. */
-    static BiConsumer<Steps, Claim> reading(String tables) {
-        return (steps, claim) -> steps.get(definition(tables).name(), with("client", claim.clientId()));
+    /** It needs the right {@code admin} only if they are missing. */
+    static CompletableFuture<?> addColumns(Twinlog db, String tables) {
+        String table = definition(tables).name();
+        return db.tables()
+                .schemaAsync()
+                .thenCompose(schema -> schema.find(table)
+                                .filter(found -> ADDED_COLUMNS.additions().stream()
+                                        .allMatch(added ->
+                                                found.definition().columns().contains(added.column())))
+                                .isPresent()
+                        ? CompletableFuture.completedFuture(true)
+                        : db.tables().changeAsync(table, ADDED_COLUMNS).thenApply(added -> true));
+    }
+
+    /** The first steps of each admission. A stored session keeps other users from its ID, as a connection does. */
+    static BiConsumer<Steps, Claim> checking(String tables) {
+        return (steps, claim) -> {
+            Expression owner = steps.get(definition(tables).name(), with("client", claim.clientId()))
+                    .column("user");
+            Expression asker = claim.arg(UNENTITLED_USER);
+            Expression nobody = value(Value.NULL);
+            steps.when(
+                    not(any(equal(owner, nobody), equal(asker, nobody), equal(owner, asker))),
+                    () -> steps.abort(OF_ANOTHER_USER));
+        };
+    }
+
+    static Value argumentFor(Claimant asker) {
+        return asker.isEntitled() ? Value.NULL : Value.of(asker.user());
     }
 
     Holders holdersIn(Result admission) {
@@ -138,21 +119,53 @@ final class Sessions {
                 : Holders.NONE;
     }
 
-    /** A restored row ends no session: its brokers may have discarded theirs after the backup, and stored new ones. */
+    /**
+     * The marks of a restored row end no session: its brokers may have discarded theirs after the backup, and stored new ones. Only
+     * a stamp can tell.
+     */
     static Holders holdersIn(Row row, long clusterId) {
-        Set<String> current = Set.copyOf(Rows.items(Rows.text(row, "current")));
-        Set<String> stale = Set.copyOf(Rows.items(Rows.text(row, "stale")));
-        return stale.isEmpty() || (Rows.has(row, "cluster") && row.getLong("cluster") == clusterId)
-                ? new Holders(current, stale)
-                : new Holders(current, Set.of()).withAll(stale);
+        Set<String> stale = items(row, "stale");
+        boolean isRestored = !Rows.has(row, "cluster") || row.getLong("cluster") != clusterId;
+        return new Holders(
+                        items(row, "current"),
+                        isRestored ? Set.of() : stale,
+                        items(row, "stamped"),
+                        Rows.text(row, "user"),
+                        Moment.parse(Rows.text(row, "begunAt")).orElse(null),
+                        Moment.parse(Rows.text(row, "endedAt")).orElse(null))
+                .withAll(isRestored ? stale : Set.of());
+    }
+
+    private static Set<String> items(Row row, String column) {
+        return Set.copyOf(Rows.items(Rows.text(row, column)));
+    }
+
+    private static List<Value> valuesOf(Holders holders, long clusterId) {
+        return List.of(
+                Value.of(String.join(",", holders.current())),
+                Value.of(String.join(",", holders.stale())),
+                Value.of(String.join(",", holders.stamped())),
+                Rows.valueOf(holders.user()),
+                Rows.valueOf(Objects.toString(holders.begunAt(), null)),
+                Rows.valueOf(Objects.toString(holders.endedAt(), null)),
+                Value.of(clusterId));
+    }
+
+    static Columns rowOf(String clientId, Holders holders, long clusterId) {
+        List<Value> values = valuesOf(holders, clusterId);
+        Columns row = with("client", clientId);
+        for (int i = 0; i < COLUMNS.size(); i++) {
+            row = row.and(COLUMNS.get(i), values.get(i));
+        }
+        return row;
     }
 
     CompletableFuture<Result> write(Registration owner, Holders holders) {
-        return holders.equals(Holders.NONE)
-                ? owner.runAsync(delete, Arguments.none())
-                : owner.runAsync(
-                        put,
-                        Arguments.of(String.join(",", holders.current), String.join(",", holders.stale))
-                                .add(clusterId));
+        if (holders.isEmpty()) {
+            return owner.runAsync(delete, Arguments.none());
+        }
+        Arguments values = new Arguments();
+        valuesOf(holders, clusterId).forEach(values::add);
+        return owner.runAsync(put, values);
     }
 }

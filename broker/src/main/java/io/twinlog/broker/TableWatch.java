@@ -40,7 +40,7 @@ record TableWatch(
             if (error != null) {
                 watchLater(failures + 1);
             } else {
-                onMissedChanges.run();
+                Callbacks.run(onMissedChanges);
             }
             return error == null;
         });
@@ -48,10 +48,10 @@ record TableWatch(
 
     private void onEvent(WatchEvent event) {
         if (event instanceof WatchEvent.Changes batch) {
-            batch.changes().forEach(onChange);
+            batch.changes().forEach(change -> Callbacks.run(() -> onChange.accept(change)));
             onProgress.accept(batch.through());
         } else {
-            onMissedChanges.run();
+            Callbacks.run(onMissedChanges);
         }
         if (event instanceof WatchEvent.Ended) {
             watchLater(0);

@@ -8,7 +8,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.slf4j.LoggerFactory;
 
 /** Runs tasks in order on one thread, which may have other work. A burst of them is one task of that thread. */
 final class TaskThread implements Executor {
@@ -47,21 +46,24 @@ final class TaskThread implements Executor {
                 thread.execute(this::takeTurn);
             } catch (RejectedExecutionException threadHasEnded) {
                 stop();
+            } catch (RuntimeException | Error noThreadForNow) {
+                isTurnDue.set(false);
+                after(Duration.ofSeconds(1), () -> {});
             }
         }
     }
 
     private void takeTurn() {
-        for (int done = 0; done < MOST_IN_A_TURN && !tasks.isEmpty() && !isStopped; done++) {
-            try {
-                tasks.remove().run();
-            } catch (RuntimeException | LinkageError error) {
-                LoggerFactory.getLogger(TaskThread.class).error("A task has failed", error);
+        try {
+            for (int done = 0; done < MOST_IN_A_TURN && !tasks.isEmpty() && !isStopped; done++) {
+                Callbacks.run(tasks.remove());
             }
-        }
-        isTurnDue.set(false);
-        if (!tasks.isEmpty()) {
-            askForATurn();
+        } finally {
+            // Even the logging can fail, on a full heap.
+            isTurnDue.set(false);
+            if (!tasks.isEmpty()) {
+                askForATurn();
+            }
         }
     }
 }

@@ -2,7 +2,6 @@ package io.twinlog.broker;
 
 import static io.twinlog.client.Columns.with;
 
-import io.twinlog.broker.Sessions.Holders;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.Value;
 import java.util.List;

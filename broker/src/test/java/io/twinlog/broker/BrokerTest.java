@@ -350,7 +350,7 @@ class BrokerTest {
         Connection givenUp = home.connect(new Request("pump", "ada", KEY, null, true, true, false), why -> {});
         givenUp.checked().join();
         givenUp.takeId().join();
-        givenUp.recordSession().join();
+        givenUp.session().record(List.of(), SessionClaim.StampPlace.BESIDE).join();
         givenUp.release().join();
 
         assertThat(findsAStaleSession(broker("other"), true, false)).isFalse();

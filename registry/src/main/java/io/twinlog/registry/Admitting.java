@@ -73,6 +73,10 @@ final class Admitting {
     }
 
     private void send() {
+        if (outcome.isDone()) {
+            // It was cancelled in the pause before this try.
+            return;
+        }
         Registration registration = new Registration(registry, clientId, yields, claimant, listener, arguments);
         registration.isMarked = !leavesCleanUp && registry.watchesReplacedRows();
         TwinlogException end = registry.enrol(registration);
@@ -107,7 +111,7 @@ final class Admitting {
 
     private void succeed(Registration registration, Result result) {
         Version version = result.version();
-        registry.seen = version;
+        registry.seen.add(version, registry.threads.now());
         registration.onAdmitted(version);
         if (!outcome.complete(new Admission(registration, result, admit.claim()))) {
             // The caller has cancelled the future, or let it time out.
@@ -147,7 +151,7 @@ final class Admitting {
         forTheTimeLeft(registry.db, registry.timeoutNanos)
                 .run(registry.programs.look, Arguments.of(clientId), (result, error) -> {
                     if (result != null) {
-                        registry.seen = result.version();
+                        registry.seen.add(result.version(), registry.threads.now());
                     }
                     if (error != null) {
                         fail(error);

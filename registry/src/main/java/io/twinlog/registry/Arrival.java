@@ -12,13 +12,15 @@ public final class Arrival {
 
     private static final long LEAST_PROMPT_NANOS = Duration.ofSeconds(1).toNanos();
 
+    private static final long LEAST_PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
+
     final Registry registry;
     final Version seen;
     private final long time;
     final @Nullable Claimant claimant;
 
     Arrival(Registry registry) {
-        this(registry, registry.seen, registry.threads.now(), null);
+        this(registry, registry.seen.latest(), registry.threads.now(), null);
     }
 
     private Arrival(Registry registry, Version seen, long time, @Nullable Claimant claimant) {
@@ -55,9 +57,28 @@ public final class Arrival {
         return noted;
     }
 
+    /** The same arrival, for a device that has waited this long by now, part of it before the registry heard of it. */
+    public Arrival backdated(Duration waited) {
+        long came = registry.threads.now() - waited.toNanos();
+        if (came - time >= 0) {
+            return this;
+        }
+        return new Arrival(registry, time - came <= promptNanos() ? seen : registry.seen.at(came), came, claimant);
+    }
+
+    /** Whether the device has waited so long that it may have given up, and then caused this version elsewhere. */
+    public boolean mayBeOvertakenBy(Version version) {
+        return version.compareTo(seen) > 0
+                && registry.threads.now() - time > Math.max(LEAST_PATIENCE_NANOS, promptNanos());
+    }
+
     /** A device that has waited for longer may have given up, so an owner that is new by then may be the device itself. */
     boolean isPrompt() {
-        return registry.threads.now() - time <= Math.max(LEAST_PROMPT_NANOS, registry.timeoutNanos / 10);
+        return registry.threads.now() - time <= promptNanos();
+    }
+
+    private long promptNanos() {
+        return Math.max(LEAST_PROMPT_NANOS, registry.timeoutNanos / 10);
     }
 
     /**

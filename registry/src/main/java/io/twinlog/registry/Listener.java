@@ -18,6 +18,9 @@ public interface Listener {
      */
     default void onRestored() {}
 
+    /** A resumed connection's rows cannot be put back for now, as while the tables are full. The registry goes on trying. */
+    default void onDelayed() {}
+
     /**
      * Asked before this connection takes its ID back from one that {@linkplain Arrival#admitIfFreeAsync found it free}, which may
      * be the same device. A broker that can be slow to release a closed connection should look at its socket.

@@ -205,6 +205,8 @@ public final class Registration {
         mayOutliveTakeover = true;
         if (earlyLoss != null) {
             lose(earlyLoss);
+        } else if (registry.restoresFail) {
+            registry.tell(listener::onDelayed);
         }
         registry.repairs.add(this);
     }
@@ -342,8 +344,11 @@ public final class Registration {
             }
             boolean again = result != null ? restoration.asked(result) : error != null && mayYetRestore(error);
             mustWrite = again && (mustWrite || error instanceof TwinlogException.UnknownOutcome);
+            registry.restoresFail = again && error != null;
             if (!again) {
                 onRestoreSettled(during, result != null && restoration.wrote(result), error);
+            } else if (error != null && resumedId != null) {
+                registry.tell(listener::onDelayed);
             }
             endRepair(again);
         });

@@ -9,7 +9,6 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ColumnType;
-import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Expression;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -129,8 +128,10 @@ public final class Registry implements AutoCloseable {
     final long timeoutNanos;
     final boolean keepsArguments;
 
-    /** A recent version that the cluster has given to this broker. Only the event thread writes it. */
-    volatile Version seen = Version.ZERO;
+    final SeenVersions seen = new SeenVersions();
+
+    /** Whether the last try to put a connection's rows back has failed, and will be repeated. */
+    volatile boolean restoresFail;
 
     private final Presence presence;
     private final Executor listeners;

@@ -1,0 +1,247 @@
+import { setImmediate as nextPoll } from "node:timers/promises";
+import { Refusal } from "./agent.js";
+import { hasLeft, HeldPackets } from "./held-packets.js";
+import { discardSession, hasSession, joinStore, RESERVED_ID, setStamp, stampsOf } from "./sessions.js";
+import { closeClient, Takeovers } from "./takeovers.js";
+import { unless } from "./unless.js";
+
+/**
+ * @import { Aedes, Client, ConnectPacket } from "aedes"
+ * @import { Agent, Connection, Rights } from "./agent.js"
+ * @import { OlderSessions } from "./older-sessions.js"
+ * @import { Persistence } from "./sessions.js"
+ */
+
+/**
+ * What the adapter uses of Aedes beyond its type declarations.
+ * @typedef {Client & { subscriptions: Record<string, unknown> }} Subscriber
+ * @typedef {Aedes & { persistence: Persistence, clients: Record<string, Client | undefined> }} Broker
+ */
+
+/** @typedef {{ cameAt: number, willTopic: string | undefined, held: HeldPackets }} Arrival */
+
+/** @type {(reason: string, message: string) => Refusal} */
+const denial = (reason, message) => new Refusal({ code: "denied", reason, message });
+
+/** Ties Aedes's clients to the agent's connections. */
+export class Admissions {
+  #broker;
+  #agent;
+  #older;
+  #timeoutMs;
+  #takeovers;
+  /** @type {WeakMap<Client, Arrival>} */
+  #arrivals = new WeakMap();
+  /** The last admission in progress of each client ID. @type {Map<string, Promise<void>>} */
+  #latest = new Map();
+  /** The client that was last let in with each ID, until it closes. @type {Map<string, { client: Client, user: string }>} */
+  #owners = new Map();
+  /** @type {WeakMap<Client, Promise<void>>} */
+  #closings = new WeakMap();
+  /** An entry outlasts its connection, for the will. @type {WeakMap<Client, Rights>} */
+  rights = new WeakMap();
+
+  /**
+   * @param {Broker} broker
+   * @param {Agent} agent
+   * @param {OlderSessions} older
+   * @param {number} timeoutMs
+   */
+  constructor(broker, agent, older, timeoutMs) {
+    this.#broker = broker;
+    this.#older = older;
+    this.#agent = agent;
+    this.#timeoutMs = timeoutMs;
+    this.#takeovers = new Takeovers(broker);
+  }
+
+  /**
+   * @param {Client} client
+   * @param {ConnectPacket} packet
+   */
+  onConnect(client, packet) {
+    this.#arrivals.set(client, {
+      cameAt: performance.now(),
+      willTopic: packet.will?.topic,
+      held: new HeldPackets(client),
+    });
+  }
+
+  /**
+   * Those of one client ID take turns, so that Aedes and Twinlog agree on which came last.
+   * @param {Client} client
+   * @param {string} user
+   * @param {string} passwordBase64
+   */
+  async admit(client, user, passwordBase64) {
+    const arrival = this.#arrivals.get(client);
+    this.#arrivals.delete(client);
+    if (!arrival) throw new Error("the hook preConnect was replaced after useTwinlog");
+    if (client.id === RESERVED_ID) throw denial("bad_id", "the client ID is reserved");
+    const end = new AbortController();
+    const timeout = setTimeout(
+      () => end.abort(new Error("Twinlog's agent did not answer in time")),
+      this.#timeoutMs,
+    ).unref();
+    // The messages of a client that has left still need its rights.
+    const onClose = () =>
+      (arrival.held.isEmpty || this.rights.has(client)) && end.abort(new Error("the client has left"));
+    client.conn.once("close", onClose);
+    const run = () => this.#admitNow(client, { user, passwordBase64 }, arrival, end.signal);
+    const turn = this.#latest.get(client.id)?.then(run, run) ?? run();
+    const forget = () => this.#latest.get(client.id) === turn && this.#latest.delete(client.id);
+    this.#latest.set(client.id, turn);
+    turn.then(forget, forget);
+    try {
+      await unless(end.signal, turn);
+    } finally {
+      clearTimeout(timeout);
+      client.conn.off("close", onClose);
+    }
+  }
+
+  /**
+   * A connection leaves its session behind, so it is looked for first.
+   * @param {string} id
+   */
+  async isStored(id) {
+    return this.#latest.has(id) || this.#owners.has(id) || hasSession(this.#broker.persistence, { id });
+  }
+
+  /**
+   * @param {Client} client
+   * @param {{ user: string, passwordBase64: string }} login
+   * @param {Arrival} arrival
+   * @param {AbortSignal} signal
+   */
+  async #admitNow(client, login, { cameAt, willTopic, held }, signal) {
+    const deliver = () => held.deliver(this.#broker).catch((error) => this.#broker.emit("clientError", client, error));
+    const request = {
+      client: client.id,
+      ...login,
+      address: addressOf(client),
+      cleanStart: client.clean,
+      keepSession: !client.clean,
+    };
+    try {
+      const connection = await this.#agent.admit(request, {
+        cameAt,
+        signal,
+        close: () => this.#close(client),
+        vet: (rights, isEntitled) => this.#vet(client, rights, willTopic, isEntitled ? undefined : login.user),
+      });
+      if (client.conn.destroyed) this.#agent.release(connection);
+      else client.conn.once("close", () => this.#release(client, connection));
+      this.rights.set(client, connection);
+      await this.#settleSession(client, connection, signal);
+      // If its closing ended later, Aedes would take the new client for it, and unregister that.
+      await this.#closeDisplaced(client);
+      requireWanted(client, signal);
+      connection.onRights = () => this.#endForbiddenSubscriptions(/** @type {Subscriber} */ (client), connection);
+      this.#owners.set(client.id, { client, user: login.user });
+      this.#takeovers.guard(client);
+      client.conn.once("close", deliver);
+      client.once("connected", () => client.conn.off("close", deliver));
+    } catch (error) {
+      if (hasLeft(client) && this.rights.has(client)) await deliver();
+      throw error;
+    }
+  }
+
+  /**
+   * All that can be held against a client before it takes its ID.
+   * @param {Client} client
+   * @param {Rights} rights
+   * @param {string | undefined} willTopic
+   * @param {string | undefined} unentitledUser
+   */
+  async #vet(client, rights, willTopic, unentitledUser) {
+    if (willTopic !== undefined && !rights.publish.include(willTopic)) {
+      throw denial("will", "the client may not publish to its will's topic");
+    }
+    this.rights.set(client, rights);
+    // After a pause of this process, the poll that brought the answer may have left the client's close for the next.
+    await nextPoll();
+    await nextPoll();
+    if (hasLeft(client)) throw new Error("the client has left");
+    // Its row may be missing, as after a reset.
+    const owner = this.#owners.get(client.id);
+    if (owner && !hasLeft(owner.client) && unentitledUser !== undefined && unentitledUser !== owner.user) {
+      throw denial("id_in_use", "the client ID is in use");
+    }
+  }
+
+  /**
+   * @param {Client} client
+   * @param {Connection} connection
+   */
+  #release(client, connection) {
+    if (this.#owners.get(client.id)?.client === client) this.#owners.delete(client.id);
+    this.#agent.release(connection);
+  }
+
+  /** @param {Client} client */
+  async #closeDisplaced({ id }) {
+    for (const displaced of [this.#owners.get(id)?.client, this.#broker.clients[id]]) {
+      if (displaced) await this.#close(displaced);
+    }
+  }
+
+  /** @param {Client} client */
+  #close(client) {
+    const closing = this.#closings.get(client) ?? closeClient(client);
+    this.#closings.set(client, closing);
+    return closing;
+  }
+
+  /**
+   * Discards the stored session if a clean start has ended it, and stamps a new one. The client is let in only once Twinlog has
+   * recorded that, so a crash neither keeps the old session nor ends the new one. A write to the store is always awaited, since it
+   * must not reach the ID's next session.
+   * @param {Client} client
+   * @param {Connection} connection
+   * @param {AbortSignal} signal
+   */
+  async #settleSession(client, connection, signal) {
+    const store = this.#broker.persistence;
+    const [stamp] = await unless(signal, stampsOf(store, client.id));
+    if (client.clean && !stamp && !connection.hasSessions) return;
+    await unless(signal, this.#older.survey());
+    const brokers = await unless(signal, joinStore(store, connection.broker));
+    const verdict = await this.#agent.request({ op: "judge", connection: connection.id, stamp, brokers });
+    if (verdict.stale) {
+      await this.#closeDisplaced(client);
+      requireWanted(client, signal);
+      await discardSession(store, client);
+    }
+    requireWanted(client, signal);
+    if (verdict.stamp) await setStamp(store, client.id, verdict.stamp);
+    await this.#agent.request({ op: "record", connection: connection.id, brokers });
+  }
+
+  /**
+   * @param {Subscriber} client
+   * @param {Connection} connection
+   */
+  #endForbiddenSubscriptions(client, connection) {
+    const forbidden = Object.keys(client.subscriptions).filter((filter) => !connection.subscribe.include(filter));
+    if (forbidden.length === 0) return;
+    client.unsubscribe(forbidden);
+    if (!client.clean)
+      this.#broker.persistence.removeSubscriptions(client, forbidden).catch((error) => client.emit("error", error));
+  }
+}
+
+/** @param {Client} client */
+function addressOf({ conn }) {
+  if (!("remoteAddress" in conn) || !conn.remoteAddress) return "";
+  return conn.remoteFamily === "IPv6"
+    ? `[${conn.remoteAddress}]:${conn.remotePort}`
+    : `${conn.remoteAddress}:${conn.remotePort}`;
+}
+
+/** @type {(client: Client, signal: AbortSignal) => void} */
+function requireWanted(client, signal) {
+  signal.throwIfAborted();
+  if (hasLeft(client)) throw new Error("the connection has ended");
+}

@@ -1,0 +1,136 @@
+package io.twinlog.broker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row of {@link Sessions}. Its sets hold the brokers' names in the form of {@link #item}.
+ *
+ * @param current the brokers whose stored sessions may still count
+ * @param stale those that a clean start has marked
+ * @param stamped those whose session has a {@link SessionStamp} inside it. One that lacks it there is another, later session
+ * @param user whose the sessions are. Null if none counts, or if no broker has said
+ * @param begunAt when a broker was last added to those that count
+ * @param endedAt the last clean start that ended a session. A broker of release 0.6 erases it when it writes, as it does the three before
+ */
+record Holders(
+        Set<String> current,
+        Set<String> stale,
+        Set<String> stamped,
+        @Nullable String user,
+        @Nullable Moment begunAt,
+        @Nullable Moment endedAt) {
+    static final Holders NONE = new Holders(Set.of(), Set.of(), Set.of(), null, null, null);
+
+    boolean isEmpty() {
+        return current.isEmpty() && stale.isEmpty();
+    }
+
+    boolean has(String broker) {
+        return current.contains(item(broker)) || isStaleOn(broker);
+    }
+
+    boolean isStaleOn(String broker) {
+        return stale.contains(item(broker));
+    }
+
+    boolean isStampedOn(String broker) {
+        return stamped.contains(item(broker));
+    }
+
+    /** @param startsCleanOn the broker of a clean start that counts too, or null */
+    List<String> staleBrokers(@Nullable String startsCleanOn) {
+        Set<String> marked = startsCleanOn == null ? stale : plus(stale, minus(current, Set.of(item(startsCleanOn))));
+        return marked.stream().map(item -> URLDecoder.decode(item, UTF_8)).toList();
+    }
+
+    /** Whether a clean start has ended the session in the store that these brokers share. */
+    boolean ends(@Nullable SessionStamp session, Collection<String> store, long presentCluster) {
+        if (session != null && endedAt != null) {
+            return session.began().isBefore(endedAt, presentCluster);
+        }
+        return store.stream().anyMatch(broker -> isStaleOn(broker) && (session != null || !isStampedOn(broker)));
+    }
+
+    Holders with(String broker) {
+        return withAll(Set.of(item(broker)));
+    }
+
+    /** With brokers that may have sessions which no admission has seen. A stale session stays so. */
+    Holders withAll(Set<String> items) {
+        if (items.isEmpty()) {
+            return this;
+        }
+        Set<String> unseen = minus(items, stale);
+        return new Holders(plus(current, unseen), stale, minus(stamped, unseen), user, begunAt, endedAt);
+    }
+
+    Holders without(String broker) {
+        Set<String> gone = Set.of(item(broker));
+        Set<String> rest = minus(current, gone);
+        return new Holders(
+                rest, minus(stale, gone), minus(stamped, gone), rest.isEmpty() ? null : user, begunAt, endedAt);
+    }
+
+    /**
+     * After a clean start on one of the brokers that share a store. Those stay listed, since the client may yet leave before their
+     * session is discarded.
+     */
+    Holders afterCleanStart(Collection<String> store, Moment at, boolean beginsAnother) {
+        Set<String> own = items(store);
+        Set<String> marked = minus(current, own);
+        if (marked.isEmpty() && (beginsAnother || user == null)) {
+            return this;
+        }
+        return new Holders(minus(current, marked), plus(stale, marked), minus(stamped, own), null, begunAt, at);
+    }
+
+    Holders afterDiscarding(Collection<String> brokers) {
+        Set<String> marked = minus(stale, items(brokers));
+        return new Holders(current, marked, minus(stamped, minus(stale, marked)), user, begunAt, endedAt);
+    }
+
+    /** With a session on this broker, unless that has yet to discard a stale one. */
+    Holders afterKeeping(String broker, String owner, Moment at, boolean hasStampInside) {
+        if (isStaleOn(broker)) {
+            return this;
+        }
+        Set<String> own = Set.of(item(broker));
+        return new Holders(
+                plus(current, own),
+                stale,
+                hasStampInside ? plus(stamped, own) : minus(stamped, own),
+                owner,
+                has(broker) && user != null ? begunAt : at,
+                endedAt);
+    }
+
+    /** A name may have commas and spaces. */
+    private static String item(String broker) {
+        return URLEncoder.encode(broker, UTF_8);
+    }
+
+    private static Set<String> items(Collection<String> brokers) {
+        return brokers.stream().map(Holders::item).collect(Collectors.toSet());
+    }
+
+    private static Set<String> plus(Set<String> some, Set<String> others) {
+        Set<String> all = new HashSet<>(some);
+        all.addAll(others);
+        return all;
+    }
+
+    private static Set<String> minus(Set<String> all, Set<String> some) {
+        Set<String> rest = new HashSet<>(all);
+        rest.removeAll(some);
+        return rest;
+    }
+}
