@@ -10,9 +10,9 @@ const server = process.env.RABBITMQ_SERVER ?? "/usr/lib/rabbitmq/bin/rabbitmq-se
 describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => {
   const site = new Site();
   let port = 0;
+  let agentPort = 0;
 
-  /** @param {number} agentPort */
-  async function startRabbitMq(agentPort) {
+  async function startRabbitMq() {
     const settings = [
       "listeners.tcp = none",
       `mqtt.listeners.tcp.1 = 127.0.0.1:${port}`,
@@ -43,14 +43,14 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
 
   before(async () => {
     port = await freePort();
-    const agentPort = await freePort();
+    agentPort = await freePort();
     const startTwinlog = async () => {
       await site.up(1);
       await site.startAgent("rabbit", "--http", `127.0.0.1:${agentPort}`);
       await site.twinlog("users import - --format artemis --encoding UTF-8", "ada=key\nbob=key\ncat=pä s+;%&\n");
       await site.twinlog("put mqtt_policies subject=user:bob publish=own/%c/# subscribe=own/%c/#,v1.2/+");
     };
-    await Promise.all([startRabbitMq(agentPort), startTwinlog()]);
+    await Promise.all([startRabbitMq(), startTwinlog()]);
   });
 
   after(() => site.close());
@@ -90,5 +90,39 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     await device.publishAsync("own/b1/x", "yes", { qos: 1 });
     await until(() => device.received.length > 0 && watcher.received.length > 0);
     assert.deepEqual([device.received, watcher.received], [["own/b1/x yes"], ["own/b1/x yes"]]);
+  });
+
+  test("a name with a dot has its topics, unless they lie within another user's", async () => {
+    await site.twinlog("users import - --format artemis", "ada.b=key\neve.b=key\n");
+    for (const username of ["ada.b", "eve.b"]) {
+      await site.twinlog(`put mqtt_policies subject=user:${username} publish=%u/# denyPublish=+/config`);
+    }
+    await (await site.connect(port, "e1", { username: "eve.b" })).publishAsync("eve.b/x", "yes", { qos: 1 });
+    for (const [username, topic] of Object.entries({ "ada.b": "ada.b/x", "eve.b": "eve.b/config" })) {
+      const device = await site.connect(port, "e2", { username });
+      device.publish(topic, "no");
+      await until(
+        () => !device.connected,
+        () => `${topic} was allowed`,
+      );
+    }
+  });
+
+  test("only MQTT publishes for a confined user, and one with every topic keeps its queues", async () => {
+    await site.twinlog("users import - --format artemis", "wide=key\n");
+    await site.twinlog("put mqtt_policies subject=user:wide publish=# subscribe=#");
+    const answers = {
+      "username=bob&resource=exchange&name=amq.topic": "deny",
+      "username=bob&resource=exchange&name=amq.default": "deny",
+      "username=bob&resource=exchange&name=amq.default&client_id=b1": "allow",
+      "username=wide&resource=queue&name=invoices": "allow",
+    };
+    /** @type {Record<string, string>} */
+    const given = {};
+    for (const question of Object.keys(answers)) {
+      const url = `http://127.0.0.1:${agentPort}/auth/resource?vhost=%2F&permission=write&${question}`;
+      given[question] = await (await fetch(url)).text();
+    }
+    assert.deepEqual(given, answers);
   });
 });

@@ -1,17 +1,21 @@
 package io.twinlog.agent;
 
+import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.RemovalCause;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.Logins;
 import io.twinlog.broker.policy.Rights;
+import io.twinlog.broker.policy.TopicFilter;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class RabbitMqRules {
     private static final String ALLOW = "allow";
     private static final String DENY = "deny";
+
+    private static final String EXCHANGE_OF_DELAYED_WILLS = "amq.default";
+    private static final int MOST_NAME_LETTERS = 1024;
 
     /** RabbitMQ never frees the name of a tag, so it gets only the roles that mean something to it. */
     private static final List<String> TAGS =
@@ -31,6 +38,9 @@ public final class RabbitMqRules {
     private final Set<String> vhosts;
     private final String exchange;
     private final Cache<String, Login> followed;
+
+    /** Whether a user has each name. In an outage the last answer stands. */
+    private final AsyncLoadingCache<String, Boolean> isUser;
 
     /**
      * @param vhosts those that every user may use. Each may also use the one that has its tenant's name
@@ -45,6 +55,15 @@ public final class RabbitMqRules {
                 .removalListener((@Nullable String user, @Nullable Login login, RemovalCause cause) ->
                         logins.end(Objects.requireNonNull(login)))
                 .build();
+        isUser = Caffeine.newBuilder()
+                .maximumSize(MOST_FOLLOWED_USERS)
+                .refreshAfterWrite(Duration.ofSeconds(1))
+                .buildAsync((name, _) -> {
+                    Login login = logins.follow(name, () -> {});
+                    return login.verdict()
+                            .thenApply(_ -> login.roles().isPresent())
+                            .whenComplete((_, _) -> logins.end(login));
+                });
     }
 
     CompletableFuture<String> user(Form form) {
@@ -52,6 +71,7 @@ public final class RabbitMqRules {
         if (!form.has("password")) {
             return CompletableFuture.completedFuture(DENY);
         }
+        isUser.synchronous().invalidateAll(beginningsOf(user));
         Login login = logins.open(user, form.bytes("password"), form.optional("client_id"), () -> {});
         return login.verdict()
                 .thenApply(verdict -> verdict != Login.Verdict.ACCEPTED
@@ -71,19 +91,58 @@ public final class RabbitMqRules {
     CompletableFuture<String> resource(Form form) {
         String client = form.optional("client_id");
         String name = form.text("name");
-        boolean servesMqtt = form.text("resource").equals("queue")
-                ? client != null && queuesOf(client).contains(name)
-                : name.equals(exchange) && !form.text("permission").equals("configure");
-        return judge(form, client, rights -> servesMqtt || hasNoRules(rights));
+        String permission = form.text("permission");
+        if (form.text("resource").equals("queue")) {
+            return judge(
+                    form, client, rights -> (client != null && queuesOf(client).contains(name)) || hasNoRules(rights));
+        }
+        return judge(
+                form,
+                client,
+                rights -> hasNoRules(rights)
+                        || switch (permission) {
+                            case "read" -> name.equals(exchange);
+                            // Only MQTT has a client ID. Other protocols can add keys in the header CC, which RabbitMQ
+                            // before 4.1 never asks about.
+                            case "write" ->
+                                client == null
+                                        ? name.equals(exchange)
+                                                && rights.publish().includeAll()
+                                        : name.equals(exchange) || name.equals(EXCHANGE_OF_DELAYED_WILLS);
+                            default -> false;
+                        });
     }
 
     CompletableFuture<String> topic(Form form) {
         String key = form.text("routing_key");
+        String user = form.text("username");
         boolean publishes = form.text("permission").equals("write");
-        return judge(
-                form,
-                form.optional("variable_map.client_id"),
-                rights -> RoutingKeys.include(publishes ? rights.publish() : rights.subscribe(), key));
+        boolean isTopic = form.text("name").equals(exchange);
+        return isUser.getAll(beginningsOf(user))
+                .thenCompose(shorter -> judge(form, form.optional("variable_map.client_id"), rights -> {
+                    Rights.Topics topics = publishes ? rights.publish() : rights.subscribe();
+                    return (!isTopic && hasNoRules(rights))
+                            || RoutingKeys.include(shorter.containsValue(true) ? without(user, topics) : topics, key);
+                }));
+    }
+
+    /** What comes before each dot. The keys that have the name {@code a.b} are among those that have {@code a}, and belong to it. */
+    private static List<String> beginningsOf(String name) {
+        return IntStream.range(1, Math.min(name.length(), MOST_NAME_LETTERS))
+                .filter(at -> name.charAt(at) == '.')
+                .mapToObj(at -> name.substring(0, at))
+                .toList();
+    }
+
+    private static Rights.Topics without(String name, Rights.Topics topics) {
+        List<TopicFilter> allow = topics.allow();
+        return allow == null
+                ? topics
+                : new Rights.Topics(
+                        allow.stream()
+                                .filter(rule -> !rule.toString().contains(name))
+                                .toList(),
+                        topics.deny());
     }
 
     private static List<String> queuesOf(String client) {
@@ -92,7 +151,7 @@ public final class RabbitMqRules {
     }
 
     private static boolean hasNoRules(Rights rights) {
-        return rights.publish().equals(Rights.Topics.ALL) && rights.subscribe().equals(Rights.Topics.ALL);
+        return rights.publish().includeAll() && rights.subscribe().includeAll();
     }
 
     private CompletableFuture<String> judge(Form form, @Nullable String client, Predicate<Rights> allows) {

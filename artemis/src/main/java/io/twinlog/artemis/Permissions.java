@@ -146,12 +146,8 @@ record Permissions(ActiveMQServer server) {
     private boolean mayDoAnythingBy(SimpleString address, Rights rights) {
         List<TopicFilter> allowed = rights.publish().allow();
         return includes(rights.publish(), address)
-                && ((hasAll(rights.publish()) && hasAll(rights.subscribe()))
+                && ((rights.publish().includeAll() && rights.subscribe().includeAll())
                         || (allowed != null && allowed.contains(TopicFilter.of(topicOf(address)))));
-    }
-
-    private static boolean hasAll(Rights.Topics topics) {
-        return topics.deny().isEmpty() && topics.include("#");
     }
 
     private boolean mayUse(Rights rights, SimpleString address) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.cli.users.CsvDelimiter;
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -15,8 +16,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -25,11 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a CSV file whose header names the columns. */
 final class CsvRows implements RowSource {
-    /** The first line of a file that is meant for Excel may name the delimiter. */
-    private static final Pattern DELIMITER_HINT = Pattern.compile("sep=(.)");
-    /** No column's name can hold one of these, so the first in the header is the delimiter. */
-    private static final Pattern USUAL_DELIMITER = Pattern.compile("([,;\\t|])");
-
     private final FileText file;
     private final Table table;
     private final CSVParser parser;
@@ -45,9 +39,9 @@ final class CsvRows implements RowSource {
         this.file = file;
         this.table = table;
         String firstLine = file.peekFirstLine();
-        startsWithHint = DELIMITER_HINT.matcher(firstLine).matches();
-        Matcher delimiter = (startsWithHint ? DELIMITER_HINT : USUAL_DELIMITER).matcher(firstLine);
-        CSVFormat csv = format.csv(delimiter.find() ? delimiter.group(1).charAt(0) : usualDelimiter);
+        CsvDelimiter delimiter = CsvDelimiter.of(firstLine, usualDelimiter);
+        startsWithHint = delimiter.isHinted();
+        CSVFormat csv = format.csv(delimiter.value());
         // No name starts with a space, so one in the header shows that spaces are layout and no part of the values.
         boolean spaced = firstLine.contains(csv.getDelimiterString() + " ");
         parser = csv.builder().setIgnoreSurroundingSpaces(spaced).get().parse(file.reader());

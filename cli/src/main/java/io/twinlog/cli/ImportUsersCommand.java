@@ -154,7 +154,12 @@ final class ImportUsersCommand extends UsersCommand.OnUsers {
             long existing = 0;
             for (List<ImportedUser> batch :
                     all.stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
-                existing += writeBatch(db, users().table(), batch);
+                existing += writeBatch(
+                        db,
+                        users().table(),
+                        batch.parallelStream()
+                                .map(ImportedUser::withoutBlankPassword)
+                                .toList());
                 written.addAndGet(batch.size());
             }
             return existing;

@@ -40,8 +40,13 @@ final class PasswordOptions {
         if (password.length == 0) {
             throw ErrorCode.BAD_REQUEST.failure("the password is empty; give it on standard input, or use --generate");
         }
-        return PasswordHash.of(password, Objects.requireNonNullElse(rounds, generate ? 0 : PasswordHash.DEFAULT_ROUNDS))
-                .text();
+        PasswordHash hash = PasswordHash.of(
+                password, Objects.requireNonNullElse(rounds, generate ? 0 : PasswordHash.DEFAULT_ROUNDS));
+        if (password[0] == 0 && !hash.accepts(password)) {
+            throw ErrorCode.BAD_REQUEST.failure(
+                    "PBKDF2 takes a password of NUL bytes for an empty one; give --rounds 0");
+        }
+        return hash.text();
     }
 
     /** Whether a stored hash can stand for the {@link #newHash}. */

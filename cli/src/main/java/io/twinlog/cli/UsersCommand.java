@@ -169,7 +169,7 @@ final class UsersCommand {
             Row row = existing(db.get(users().table(), key()));
             if (items(row, "keyHash").stream()
                     .flatMap(text -> PasswordHash.parse(text).stream())
-                    .noneMatch(hash -> hash.matches(password))) {
+                    .noneMatch(hash -> hash.accepts(password))) {
                 throw ErrorCode.CONDITION_FAILED.failure("the password is wrong");
             } else if (!Listed.of(row).enabled()) {
                 throw ErrorCode.CONDITION_FAILED.failure("the password is right, but the user is disabled");

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.launcher.LocalCluster;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -12,6 +13,8 @@ import java.io.InputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -125,6 +128,15 @@ class UsersCommandTest {
                         users(0, "remove ada", "");
                     }
                 });
+    }
+
+    @Test
+    void aBlankPasswordIsImportedAsNone() {
+        String salted = "01020304" + PasswordHash.fingerprint(new byte[] {1, 2, 3, 4});
+        String hash = Base64.getEncoder().encodeToString(HexFormat.of().parseHex(salted));
+        users(0, "import - --format rabbitmq", "{\"users\":[{\"name\":\"ops\",\"password_hash\":\"" + hash + "\"}]}");
+
+        assertThat(users(3, "check ops", "")).contains("the password is wrong");
     }
 
     private static String users(int exitCode, String words, String input) {

@@ -64,7 +64,7 @@ public final class PasswordChecks implements AutoCloseable {
 
     private CompletableFuture<Boolean> check(PasswordHash hash, byte[] password) {
         if (hash.cost() == 0) {
-            return CompletableFuture.completedFuture(hash.matches(password));
+            return CompletableFuture.completedFuture(hash.accepts(password));
         }
         String pair = PasswordHash.fingerprint((hash.text() + PasswordHash.fingerprint(password)).getBytes(UTF_8));
         return outcomes.get(pair, unknown -> start(hash, password));
@@ -72,11 +72,11 @@ public final class PasswordChecks implements AutoCloseable {
 
     private synchronized CompletableFuture<Boolean> start(PasswordHash hash, byte[] password) {
         if (!hash.isSlow()) {
-            return CompletableFuture.supplyAsync(() -> hash.matches(password), quick);
+            return CompletableFuture.supplyAsync(() -> hash.accepts(password), quick);
         } else if (guesses.getOrDefault(hash, 0) == MOST_GUESSES_AT_A_SLOW_HASH) {
             throw new RejectedExecutionException("too many passwords of one user are waiting to be checked");
         }
-        CompletableFuture<Boolean> outcome = CompletableFuture.supplyAsync(() -> hash.matches(password), slow);
+        CompletableFuture<Boolean> outcome = CompletableFuture.supplyAsync(() -> hash.accepts(password), slow);
         guesses.merge(hash, 1, Integer::sum);
         return outcome.whenComplete((matches, error) -> endGuess(hash));
     }

@@ -14,11 +14,16 @@ public sealed interface PasswordHash permits DigestHash, Pbkdf2Hash, BcryptHash,
 
     /** PBKDF2 with a new salt. With no rounds it is one salted SHA-256, which is fit only for a long random key. */
     static PasswordHash of(byte[] password, int rounds) {
+        byte[] salt = new byte[16];
+        new SecureRandom().nextBytes(salt);
+        return of(password, salt, rounds);
+    }
+
+    /** @param salt 4 to 128 bytes that no other user has */
+    static PasswordHash of(byte[] password, byte[] salt, int rounds) {
         if (rounds < 0 || rounds > MOST_ROUNDS) {
             throw new IllegalArgumentException("the rounds must be from 0 to " + MOST_ROUNDS + ", not " + rounds);
         }
-        byte[] salt = new byte[16];
-        new SecureRandom().nextBytes(salt);
         return rounds == 0 ? DigestHash.of(password, salt) : Pbkdf2Hash.of(password, salt, rounds);
     }
 
@@ -47,6 +52,14 @@ public sealed interface PasswordHash permits DigestHash, Pbkdf2Hash, BcryptHash,
     String text();
 
     boolean matches(byte[] password);
+
+    /**
+     * Whether the password logs in. Other brokers store a hash of the empty text for a user that has none, so that accepts nothing.
+     * PBKDF2 and bcrypt take NUL bytes for the same text.
+     */
+    default boolean accepts(byte[] password) {
+        return password.length > 0 && matches(password) && (password[0] != 0 || !matches(new byte[0]));
+    }
 
     /** Roughly how many rounds of PBKDF2 take as long as one check. Zero for a single digest. */
     int cost();

@@ -26,6 +26,11 @@ public record Rights(Set<String> roles, @Nullable String tenant, Topics publish,
         public static final Topics ALL = new Topics(null, List.of());
         static final Topics NONE = new Topics(List.of(), List.of());
 
+        /** Whether nothing is denied, and every topic is allowed but perhaps those that begin with {@code $}. */
+        public boolean includeAll() {
+            return deny.isEmpty() && include(TopicFilter.REST);
+        }
+
         public boolean include(String topicOrFilter) {
             if (equals(ALL)) {
                 return true;

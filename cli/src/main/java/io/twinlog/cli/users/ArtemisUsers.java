@@ -79,6 +79,6 @@ public final class ArtemisUsers {
         } else if (name.matches("\\[?\\{\"\\w+\"")) {
             throw ErrorCode.BAD_REQUEST.failure("this is JSON; use --format rabbitmq or emqx");
         }
-        return Hashes.ofPassword(value);
+        return Hashes.ofPassword(name, value);
     }
 }

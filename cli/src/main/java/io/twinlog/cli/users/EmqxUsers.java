@@ -3,14 +3,19 @@ package io.twinlog.cli.users;
 import static io.twinlog.cli.users.JsonUsers.textOrEmpty;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
 import io.twinlog.server.json.Input;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,6 +28,9 @@ import org.apache.commons.csv.CSVRecord;
 public final class EmqxUsers {
     private static final Pattern PBKDF2 = Pattern.compile("pbkdf2-(md5|sha1|sha224|sha256|sha384|sha512):([1-9]\\d*)");
     private static final int OLD_SALT_DIGITS = 8;
+    private static final List<String> FIELDS =
+            List.of("user_id", "password", "password_hash", "salt", "is_superuser", "namespace", "user_group");
+    private static final int USUAL_ROUNDS = 4096;
 
     private final String algorithm;
 
@@ -42,22 +50,28 @@ public final class EmqxUsers {
                     file,
                     Map.of("", this::user, "/auth_mnesia", this::userOfVersion4),
                     "an array of EMQX's users, or an export of EMQX 4 with \"auth_mnesia\"");
-        } else if (firstLine.contains("user_id")) {
-            readCsv(file);
         } else {
-            throw ErrorCode.BAD_REQUEST.failure(
-                    "expected the .tar.gz of an export, JSON, or CSV whose header has user_id");
+            readCsv(file, CsvDelimiter.of(firstLine, ','));
         }
     }
 
-    private void readCsv(UserFile file) throws IOException {
+    private void readCsv(UserFile file, CsvDelimiter delimiter) throws IOException {
         try {
             CSVParser parser = CSVFormat.DEFAULT
                     .builder()
+                    .setDelimiter(delimiter.value())
                     .setIgnoreSurroundingSpaces(true)
                     .get()
                     .parse(file.text());
-            List<String> header = parser.iterator().next().toList();
+            List<String> header = parser.stream()
+                    .skip(delimiter.isHinted() ? 1 : 0)
+                    .findFirst()
+                    .map(CSVRecord::toList)
+                    .orElse(List.of());
+            if (header.stream().noneMatch("user_id"::equalsIgnoreCase)) {
+                throw ErrorCode.BAD_REQUEST.failure(
+                        "expected the .tar.gz of an export, JSON, or CSV whose header has user_id");
+            }
             for (CSVRecord cells : parser) {
                 if (!cells.stream().allMatch(String::isEmpty)) {
                     file.add("line " + parser.getCurrentLineNumber(), () -> user(object(header, cells)));
@@ -77,9 +91,22 @@ public final class EmqxUsers {
         }
         ObjectNode object = JsonNodeFactory.instance.objectNode();
         for (int i = 0; i < header.size(); i++) {
-            object.put(header.get(i), cells.get(i));
+            put(object, header.get(i), object.textNode(cells.get(i)));
         }
         return Input.root(object);
+    }
+
+    /** A field that it does not know may be a misspelled salt, role or tenant. An empty one counts as absent. */
+    private static void put(ObjectNode user, String name, JsonNode value) {
+        String field = name.toLowerCase(Locale.ROOT);
+        if (!field.equals("user_id") && (value.isNull() || "".equals(value.textValue()))) {
+            return;
+        } else if (!FIELDS.contains(field)) {
+            throw ErrorCode.BAD_REQUEST.failure(
+                    "the field " + Failure.quote(name) + " is none of EMQX's, which are " + String.join(", ", FIELDS));
+        } else if (user.replace(field, value) != null) {
+            throw ErrorCode.BAD_REQUEST.failure("the field " + field + " is given twice");
+        }
     }
 
     /** An archive has EMQX's settings, and a hash of PBKDF2 would pass for a simple digest. */
@@ -92,24 +119,38 @@ public final class EmqxUsers {
         }
     }
 
-    ImportedUser user(Input user) {
-        boolean isPlain = user.optional("password_hash") == null && user.optional("password") != null;
-        String secret = user.field(isPlain ? "password" : "password_hash").text();
-        if (secret.isEmpty()) {
+    ImportedUser user(Input given) {
+        ObjectNode fields = JsonNodeFactory.instance.objectNode();
+        given.node().properties().forEach(field -> put(fields, field.getKey(), field.getValue()));
+        Input user = given.node().isObject() ? Input.root(fields) : given;
+        String name = user.field("user_id").text();
+        boolean isPlain = fields.has("password");
+        if (isPlain && (fields.has("salt") || fields.has("password_hash"))) {
+            throw user.bad(
+                    "a password is plain text, and has no salt or password_hash. If it is a hash, call the field password_hash");
+        } else if (!isPlain && !fields.has("password_hash")) {
             throw user.bad("the password is missing");
         }
-        boolean isSuperuser =
-                user.optional("is_superuser", flag -> flag.node().asText().equals("true"), false);
+        String secret = user.field(isPlain ? "password" : "password_hash").text();
+        boolean isSuperuser = user.optional("is_superuser", EmqxUsers::isTrue, false);
         String namespace = textOrEmpty(user, "namespace");
         return new ImportedUser(
-                user.field("user_id").text(),
-                isPlain ? Hashes.ofPassword(secret) : hash(secret, textOrEmpty(user, "salt")),
+                name,
+                isPlain ? Hashes.ofPassword(name, secret) : hash(name, secret, textOrEmpty(user, "salt")),
                 isSuperuser ? List.of("superuser") : List.of(),
                 namespace.isEmpty() ? null : namespace,
                 true);
     }
 
-    private String hash(String hash, String saltText) {
+    private static boolean isTrue(Input flag) {
+        return switch (flag.node().asText().toLowerCase(Locale.ROOT)) {
+            case "true", "1" -> true;
+            case "false", "0" -> false;
+            default -> throw flag.bad("expected true or false");
+        };
+    }
+
+    private String hash(String name, String hash, String saltText) {
         // The salt looks like hexadecimal, but EMQX hashes it as text.
         String salt = HexFormat.of().formatHex(ImportedUser.utf8(saltText, "the salt"));
         Matcher pbkdf2 = PBKDF2.matcher(algorithm);
@@ -119,13 +160,22 @@ public final class EmqxUsers {
             if (!salt.isEmpty()) {
                 throw ErrorCode.BAD_REQUEST.failure("a plain password has no salt");
             }
-            return Hashes.ofPassword(hash);
+            return Hashes.ofPassword(name, hash);
         } else if (hash.startsWith("$")) {
             return Hashes.of(hash);
         }
         // The file does not say on which side the salt goes, so both are stored. No password fits the wrong one.
-        String saltFirst = Hashes.of(Hashes.digestOf(hash), salt, "", hash);
-        return salt.isEmpty() ? saltFirst : saltFirst + "," + Hashes.of(Hashes.digestOf(hash), "", salt, hash);
+        String digest = Hashes.digestOf(hash);
+        List<String> readings = new ArrayList<>(List.of(Hashes.of(digest, salt, "", hash)));
+        if (!salt.isEmpty()) {
+            readings.add(Hashes.of(digest, "", salt, hash));
+        }
+        if (algorithm.isEmpty()) {
+            // Nor does it say whether this is PBKDF2.
+            PasswordHash.parse("pbkdf2-" + digest + ":" + USUAL_ROUNDS + ":" + salt + ":" + hash)
+                    .ifPresent(usual -> readings.add(usual.text()));
+        }
+        return String.join(",", readings);
     }
 
     /** Its password is the Base64 of four bytes of salt and a digest in hexadecimal. */

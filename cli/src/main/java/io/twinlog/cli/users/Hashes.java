@@ -4,9 +4,12 @@ import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.protocol.ErrorCode;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.UUID;
 
 /** Puts other brokers' hashes into the forms of {@link PasswordHash}. */
 final class Hashes {
+    private static final UUID THIS_IMPORT = UUID.randomUUID();
+
     private Hashes() {}
 
     /** The text of the hash with these fields, if a broker can read it. */
@@ -17,9 +20,19 @@ final class Hashes {
                 .text();
     }
 
-    static String ofPassword(String password) {
-        return PasswordHash.of(ImportedUser.utf8(password, "the password"), PasswordHash.DEFAULT_ROUNDS)
+    /** A name has one salt throughout an import, so that a repeated entry equals the first. */
+    static String ofPassword(String name, String password) {
+        String unique = PasswordHash.fingerprint(ImportedUser.utf8(THIS_IMPORT + name, "a user's name"));
+        byte[] salt = HexFormat.of().parseHex(unique, 0, 32);
+        return PasswordHash.of(ImportedUser.utf8(password, "the password"), salt, PasswordHash.DEFAULT_ROUNDS)
                 .text();
+    }
+
+    /** It does not try slow hashes, of which a file would take hours. A broker accepts no blank password anyway. */
+    static boolean isOfBlank(String text) {
+        return PasswordHash.parse(text)
+                .filter(hash -> !hash.isSlow() && hash.matches(new byte[0]))
+                .isPresent();
     }
 
     /** The name of the digest that gives a hash as long as this. */

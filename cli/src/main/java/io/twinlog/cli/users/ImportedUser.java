@@ -32,6 +32,11 @@ public record ImportedUser(
         this(name, keyHash, List.of(), null, true);
     }
 
+    /** Other brokers store a hash of the empty text for a user that cannot log in by password. */
+    public ImportedUser withoutBlankPassword() {
+        return Hashes.isOfBlank(keyHash.split(",", -1)[0]) ? new ImportedUser(name, "", roles, tenant, enabled) : this;
+    }
+
     public static String checkName(String text, String what) {
         if (text.isEmpty()) {
             throw ErrorCode.BAD_REQUEST.failure(what + " is empty");

@@ -46,7 +46,9 @@ public final class RabbitMqUsers {
     private static String hash(Input user) {
         if (user.optional("password_hash") == null && user.optional("password") != null) {
             String password = textOrEmpty(user, "password");
-            return password.isEmpty() ? "" : Hashes.ofPassword(password);
+            return password.isEmpty()
+                    ? ""
+                    : Hashes.ofPassword(user.field("name").text(), password);
         }
         String salted = Hashes.hexOfBase64(user.field("password_hash").text());
         if (salted.isEmpty()) {

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Random;
@@ -153,6 +154,62 @@ class UserFilesTest {
         UserFile file = file("user_id,password_hash,salt\nada," + key + ",salty");
         new EmqxUsers("pbkdf2-sha256:7").read(file, "user_id");
         assertThat(accepts(only(file), PASSWORD)).isTrue();
+    }
+
+    @Test
+    void emqxsUsualPbkdf2NeedsNoSetting() throws Exception {
+        assertThat(accepts(importedWithPbkdf2(4096), PASSWORD)).isTrue();
+    }
+
+    private static ImportedUser importedWithPbkdf2(int rounds) throws Exception {
+        String key = HEX.formatHex(pbkdf2("SHA256", PASSWORD, "salty".getBytes(UTF_8), rounds, 32));
+        return only(read("emqx", "user_id,password_hash,salt\nada," + key + ",salty"));
+    }
+
+    @Test
+    void emqxsCsvReadsAlikeHoweverASpreadsheetSavesIt() throws IOException {
+        String hash = PasswordHash.fingerprint((PASSWORD + "pepper").getBytes(UTF_8));
+        for (int i = 0; i < 200; i++) {
+            String text = (random.nextBoolean() ? "sep=,\n" : "")
+                    + inAnyCase("user_id,password_hash,salt,namespace,is_superuser,password,\n") + "ada," + hash
+                    + ",pepper,acme," + inAnyCase("true") + ",,\n";
+            ImportedUser user = only(read("emqx", text.replace(',', ",;\t|".charAt(random.nextInt(4)))));
+            assertThat(user).isEqualTo(new ImportedUser("ada", user.keyHash(), List.of("superuser"), "acme", true));
+            assertThat(accepts(user, PASSWORD)).isTrue();
+        }
+    }
+
+    private String inAnyCase(String text) {
+        int middle = random.nextInt(text.length());
+        return text.substring(0, middle) + text.substring(middle).toUpperCase(Locale.ROOT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "user_id,password,salt\nada,0a0b,pepper",
+                "user_id,password,tenant\nada,key,acme",
+                "user_id,password,is_superuser\nada,key,WAHR",
+                "user_id,password,Password\nada,key,other",
+                "[{\"user_id\":\"ada\",\"password\":\"key\",\"superuser\":true}]"
+            })
+    void anEmqxEntryThatWouldLoseAFieldIsBad(String text) throws IOException {
+        assertThat(read("emqx", text).problems()).hasSize(1);
+    }
+
+    @Test
+    void aRepeatedPlainEntryCountsOnce() throws IOException {
+        String entry = "{\"name\":\"ada\",\"password\":\"key\"}";
+        for (UserFile file : List.of(
+                read("artemis", "ada=key\nada=key"),
+                read("emqx", "user_id,password\nada,key\nada,key"),
+                read("rabbitmq", "{\"users\":[" + entry + "," + entry + "]}"))) {
+            assertThat(accepts(only(file), "key")).isTrue();
+        }
+        assertThat(read("artemis", "ada=key\nada=other").problems()).hasSize(1);
+        assertThat(read("artemis", "ada=key\nbob=key").users())
+                .extracting(ImportedUser::keyHash)
+                .doesNotHaveDuplicates();
     }
 
     @Test
