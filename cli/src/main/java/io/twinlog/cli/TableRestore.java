@@ -56,15 +56,16 @@ public final class TableRestore implements AutoCloseable {
                 .orElseThrow(() -> ErrorCode.NO_SUCH_TABLE.failure(
                         "at that point the backup has no disk table " + Failure.quote(name)));
         Table made = createLike(old);
-        long expiryMillis = Math.max(
-                pointMillis, state.expiryMillis().orElseGet(() -> System.currentTimeMillis() + old.clockLeadMillis()));
+        long expiryMillis = pointMillis != 0
+                ? pointMillis
+                : state.expiryMillis().orElseGet(() -> System.currentTimeMillis() + old.clockLeadMillis());
         RowLoader loader = new RowLoader(db, made, Step.RowOperation.PUT);
         try (Progress _ = new Progress(() -> Words.count(loader.loaded(), "row") + " restored")) {
             backup.forEachRow(
                     old, row -> loader.add(RowLoader.Line.of(++rows, valuesOf(row, old, expiryMillis), made)));
             loader.finish();
             for (Index index : old.indexes()) {
-                if (index.state() == Index.State.READY && !index.isForExpiry()) {
+                if (index.state() != Index.State.FAILED && !index.isForExpiry()) {
                     db.tables().createIndex(newName, index.definition());
                 }
             }

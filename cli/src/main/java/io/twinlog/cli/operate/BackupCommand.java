@@ -10,6 +10,7 @@ import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.admin.BackupSource;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.backup.ChangeWriter;
+import io.twinlog.server.backup.FolderAudit;
 import io.twinlog.server.backup.RestorePlan;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
@@ -106,7 +107,8 @@ public final class BackupCommand implements Callable<Integer> {
                         Instant.now().truncatedTo(ChronoUnit.MILLIS).toString().replace(":", "")
                                 + RestorePlan.FULL_SUFFIX);
                 // A node keeps its checkpoint, and serves no other backup, until the connection closes.
-                try (Twinlog copier = client.connect()) {
+                try (Twinlog copier =
+                        client.optionsFor(nodesOf(db)).relayIfOutOfReach().connect()) {
                     copier.tables().schema();
                     if (copier.clusterId() != db.clusterId()) {
                         throw ErrorCode.INCOMPATIBLE.failure("the nodes now belong to another cluster");
@@ -116,7 +118,7 @@ public final class BackupCommand implements Callable<Integer> {
                 return file;
             };
             try (ChangeWriter writer = new ChangeWriter(folder, db.clusterId())) {
-                new BackupFollower(db, writer, fullBackups, warnings).run();
+                new BackupFollower(db, writer, new FolderAudit(folder), fullBackups, warnings).run();
             }
         }
     }
@@ -188,11 +190,16 @@ public final class BackupCommand implements Callable<Integer> {
         return Long.parseLong(node.withTimeout(POSITION_TIMEOUT).admin(BackupSource.POSITION, "0"));
     }
 
-    /** Returns the address of the node that served it. If one fails half way, the next starts from the beginning. */
-    private String copyFromAnyNode(Twinlog db, long index) throws IOException, InterruptedException {
-        List<String> nodes = Stream.concat(client.addresses().stream(), db.seats().stream())
+    /** Those that were named come first. They may all have gone since. */
+    private List<String> nodesOf(Twinlog db) {
+        return Stream.concat(client.addresses().stream(), db.seats().stream())
                 .distinct()
                 .toList();
+    }
+
+    /** Returns the address of the node that served it. If one fails half way, the next starts from the beginning. */
+    private String copyFromAnyNode(Twinlog db, long index) throws IOException, InterruptedException {
+        List<String> nodes = nodesOf(db);
         List<String> problems = new ArrayList<>();
         for (int round = 0; round < ROUNDS; round++) {
             problems.clear();

@@ -7,6 +7,7 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.backup.ChangeWriter;
+import io.twinlog.server.backup.FolderAudit;
 import io.twinlog.server.json.Problem;
 import io.twinlog.server.storage.BackupFile;
 import io.twinlog.server.storage.BackupPosition;
@@ -18,16 +19,24 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps a continuous backup up to date. Where the cluster's change log does not continue it, it takes a new full backup. */
+/** Keeps a continuous backup up to date. Where the cluster's change log does not continue it, or its folder could not be restored, it takes a new full backup. */
 final class BackupFollower {
     private static final Duration PERIOD = Duration.ofMillis(250);
     private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(5);
+    private static final Duration BETWEEN_AUDITS = Duration.ofSeconds(2);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
     private static final Duration LONGEST_PAUSE_BEFORE_A_COPY = Duration.ofMinutes(10);
+    private static final Duration BETWEEN_WARNINGS = Duration.ofMinutes(1);
+    /** If so many full backups in a row do not mend a folder, more would only fill its disk. */
+    private static final int MOST_COPIES_TO_MEND = 3;
 
     interface Step {
         void run() throws IOException, InterruptedException;
@@ -40,16 +49,24 @@ final class BackupFollower {
 
     private final Twinlog db;
     private final ChangeWriter writer;
+    private final FolderAudit audit;
     private final FullBackups fullBackups;
     private final Consumer<String> warnings;
     private long nextReportNanos = System.nanoTime();
     private int copiesSinceCurrent;
+    private int copiesToMend;
+    private @Nullable Future<Optional<FolderAudit.Fault>> auditing;
+    private long nextAuditNanos = System.nanoTime();
+    private long nextWarningNanos = System.nanoTime();
+    private boolean isRestorable;
     /** Commits are dated by the lock manager's clock, which this machine's may be ahead of. Zero until it has been read. */
     private volatile LongSupplier lockManagerMillis = () -> 0;
 
-    BackupFollower(Twinlog db, ChangeWriter writer, FullBackups fullBackups, Consumer<String> warnings) {
+    BackupFollower(
+            Twinlog db, ChangeWriter writer, FolderAudit audit, FullBackups fullBackups, Consumer<String> warnings) {
         this.db = db;
         this.writer = writer;
+        this.audit = audit;
         this.fullBackups = fullBackups;
         this.warnings = warnings;
     }
@@ -62,6 +79,7 @@ final class BackupFollower {
                         while (!catchUp()) {
                             startAgain();
                         }
+                        tendFolder();
                     },
                     warnings);
         }
@@ -69,6 +87,7 @@ final class BackupFollower {
 
     /** Tries again, after growing pauses, for as long as waiting may cure the error. */
     static void untilDone(Step step, Consumer<String> warnings) throws IOException, InterruptedException {
+        long nextWarningNanos = System.nanoTime();
         for (int failures = 0; ; ) {
             try {
                 step.run();
@@ -77,7 +96,8 @@ final class BackupFollower {
                 Problem problem = Problem.of(error)
                         .filter(known -> known.code().retryable() || known.code() == ErrorCode.UNKNOWN_OUTCOME)
                         .orElseThrow(() -> error);
-                if (failures == 0) {
+                if (System.nanoTime() - nextWarningNanos >= 0) {
+                    nextWarningNanos = System.nanoTime() + BETWEEN_WARNINGS.toNanos();
                     warnings.accept("The backup waits for the cluster: " + problem.message());
                 }
                 pause(++failures, LONGEST_PAUSE);
@@ -88,7 +108,8 @@ final class BackupFollower {
     /** Returns false if the backup cannot be continued. */
     private boolean catchUp() throws IOException, InterruptedException {
         long askedNanos = System.nanoTime();
-        long askedMillis = lockManagerMillis.getAsLong();
+        // If either clock is fast, later commits could get a time that the backup claims to cover.
+        long askedMillis = Math.min(lockManagerMillis.getAsLong(), System.currentTimeMillis());
         Version until = db.reads().version();
         for (boolean current = false; !current; ) {
             ChangePosition end = writer.end();
@@ -108,14 +129,63 @@ final class BackupFollower {
         copiesSinceCurrent = 0;
         if (askedNanos - nextReportNanos >= 0) {
             nextReportNanos = askedNanos + BETWEEN_REPORTS.toNanos();
+            Duration age = isRestorable ? Duration.ofNanos(System.nanoTime() - askedNanos) : null;
             // If it is lost, the next one makes up for it.
             var _ = new Operator(db)
-                    .reportContinuousBackup(until, Duration.ofNanos(System.nanoTime() - askedNanos))
+                    .reportContinuousBackup(writer.followerId(), until, age)
                     .thenAccept(answer -> setClock(answer.wallMillis()));
         }
         Thread.sleep(
                 Math.max(0, PERIOD.minusNanos(System.nanoTime() - askedNanos).toMillis()));
         return true;
+    }
+
+    /** An audit may read a whole backup, so commits go on being saved beside it. */
+    private void tendFolder() throws IOException, InterruptedException {
+        Future<Optional<FolderAudit.Fault>> running = auditing;
+        if (running == null && System.nanoTime() - nextAuditNanos >= 0) {
+            FutureTask<Optional<FolderAudit.Fault>> task = new FutureTask<>(audit::run);
+            auditing = task;
+            Thread.ofPlatform().name("backup-audit").daemon().start(task);
+        } else if (running != null && running.isDone()) {
+            auditing = null;
+            nextAuditNanos = System.nanoTime() + BETWEEN_AUDITS.toNanos();
+            try {
+                onAudited(running.get());
+            } catch (ExecutionException unreadable) {
+                throw new IOException("cannot check the backup's folder: " + unreadable.getCause(), unreadable);
+            }
+        }
+    }
+
+    private void onAudited(Optional<FolderAudit.Fault> fault) throws IOException, InterruptedException {
+        if (isRestorable != fault.isEmpty()) {
+            isRestorable = fault.isEmpty();
+            nextReportNanos = nextWarningNanos = System.nanoTime();
+            copiesToMend = 0;
+        }
+        if (fault.isEmpty()) {
+            return;
+        }
+        String complaint = "The backup cannot be restored: " + fault.get().message();
+        if (fault.get().needsFullBackup() && copiesToMend < MOST_COPIES_TO_MEND) {
+            warnings.accept(complaint + ". It takes a new full backup.");
+            mend();
+        } else if (System.nanoTime() - nextWarningNanos >= 0) {
+            nextWarningNanos = System.nanoTime() + BETWEEN_WARNINGS.toNanos();
+            warnings.accept(
+                    complaint + ". Commits are still saved, but the backup's age grows until that is put right.");
+        }
+    }
+
+    /** The new file leaves any damage behind, and makes no gap. */
+    private void mend() throws IOException, InterruptedException {
+        ChangePosition end = writer.end();
+        if (end != null) {
+            writer.restartAt(end);
+        }
+        untilDone(fullBackups::take, warnings);
+        copiesToMend++;
     }
 
     private void setClock(long wallMillis) {
@@ -127,7 +197,9 @@ final class BackupFollower {
     private void startAgain() throws IOException, InterruptedException {
         pause(copiesSinceCurrent, LONGEST_PAUSE_BEFORE_A_COPY);
         // From now on the cluster keeps the changes of a table that is dropped, until the backup has them.
-        new Operator(db).reportContinuousBackup(db.reads().version(), null).join();
+        new Operator(db)
+                .reportContinuousBackup(writer.followerId(), db.reads().version(), null)
+                .join();
         Path file = fullBackups.take();
         copiesSinceCurrent++;
         Optional<BackupPosition> position = BackupFile.positionOf(file);

@@ -8,9 +8,11 @@ import static io.twinlog.cli.operate.Fixtures.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twinlog.cli.Main;
 import io.twinlog.cli.RestoreCommand;
+import io.twinlog.cli.TableRestore;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
@@ -19,6 +21,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.protocol.ColumnType;
+import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableChange;
@@ -26,6 +29,7 @@ import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.backup.RestorePlan;
 import io.twinlog.server.backup.RestorePoint;
+import io.twinlog.server.storage.Folders;
 import io.twinlog.server.storage.RestoredTables;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -73,8 +77,11 @@ class ContinuousBackupTest {
     }
 
     private void follow(LocalCluster cluster, String timeout) throws IOException {
+        follow(String.join(",", cluster.seatAddresses()), timeout);
+    }
+
+    private void follow(String seats, String timeout) throws IOException {
         String java = ProcessHandle.current().info().command().orElseThrow();
-        String seats = String.join(",", cluster.seatAddresses());
         followers.add(new ProcessBuilder(
                         java,
                         "-cp",
@@ -341,6 +348,56 @@ class ContinuousBackupTest {
                     .hasMessageContaining("is damaged");
             assertThat(db.tables().schema().find("third")).isEmpty();
             assertThat(folder.resolve("data")).doesNotExist();
+        }
+    }
+
+    @Test
+    void aFollowerReplacesAFullBackupThatIsDeletedThoughItsFirstSeatIsGone() throws IOException, InterruptedException {
+        try (LocalCluster cluster = LocalCluster.up(folder.resolve("live"), 3);
+                Twinlog db = connect(cluster)) {
+            follow(cluster.node("n3").seat().toString(), "--timeout-ms=10000");
+            createTables(db);
+            awaitBackup(db.reads().version());
+            cluster.kill("n3");
+            for (Path file : Folders.list(backup())) {
+                if (file.toString().endsWith(RestorePlan.FULL_SUFFIX)) {
+                    Files.delete(file);
+                }
+            }
+            await(() -> catchIOException(() -> RestorePlan.of(backup(), RestorePoint.LATEST)) == null);
+            assertThat(folder.resolve("follower.log")).content().contains("it has no full backup");
+        }
+    }
+
+    @Test
+    void aTableComesBackAsItWasWhateverCameLater() throws IOException, InterruptedException {
+        try (LocalCluster cluster = LocalCluster.up(folder.resolve("live"), 1);
+                Twinlog db = connect(cluster)) {
+            follow(cluster);
+            createTables(db);
+            awaitBackup(db.reads().version());
+            Steps steps = new Steps();
+            steps.put("users", row("guest")).ttl(Duration.ofHours(1));
+            db.run(steps);
+            Version building = db.tables()
+                    .startIndexAsync("users", new IndexDefinition("by_v", List.of("v"), true))
+                    .join();
+            awaitBackup(building);
+            restore(building, "--data " + folder.resolve("data"));
+
+            // The tables have stored a time that is an hour past the point, as those of a later full backup do.
+            long point = db.tables().expiryTimeMillis(db.tables().schema().table("users")) - 3_600_000;
+            try (RestoredTables tables = new RestoredTables(folder.resolve("data"));
+                    TableRestore restore = new TableRestore(db, "again")) {
+                assertThat(restore.copy(tables, "users", point)).isOne();
+            }
+            Table again = db.tables().schema().table("again");
+            long deadline =
+                    db.get("again", Columns.with("k", "guest")).orElseThrow().getLong(Table.TTL);
+            assertSoftly(all -> {
+                all.assertThat(again.index("by_v").map(Index::state)).contains(Index.State.READY);
+                all.assertThat(deadline - db.tables().expiryTimeMillis(again)).isGreaterThan(6_000_000);
+            });
         }
     }
 }

@@ -2,6 +2,7 @@ package io.twinlog.cluster.disklog;
 
 import io.twinlog.cluster.DiskMachine;
 import io.twinlog.cluster.membership.ClusterContext;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.NodeLog;
 import io.twinlog.ports.WriteBatch;
 import org.slf4j.Logger;
@@ -23,7 +24,9 @@ final class Restoration {
     }
 
     void prepare(DiskImage image, Runnable reopen) {
-        if (image.identity() == null || image.identity().bootstrapConfig() == null) {
+        boolean hasLog = image.identity() != null && image.identity().bootstrapConfig() != null;
+        // A backup's tables come prepared. A survivor's mark names no level, and it may have lost its log.
+        if (!hasLog && image.restoredLevel() > FeatureLevel.LOWEST) {
             makeBlank(image, reopen);
             return;
         }

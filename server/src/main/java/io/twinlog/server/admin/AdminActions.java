@@ -9,6 +9,7 @@ import io.twinlog.cluster.Seat;
 import io.twinlog.node.AdminHandler;
 import io.twinlog.node.Node;
 import io.twinlog.node.replica.EngineStatus;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -23,6 +24,7 @@ import io.twinlog.transactions.admission.ClientConnection;
 import io.twinlog.transactions.state.BackupProgress;
 import io.twinlog.transactions.state.MemoryState;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -198,10 +200,15 @@ public final class AdminActions implements AdminHandler {
     }
 
     /** It gives ages, so that the sender's clock need not agree with the cluster's. */
-    private static BackupProgress readProgress(Input report) {
+    private BackupProgress readProgress(Input report) {
         long now = System.currentTimeMillis();
+        long follower = node.cluster().featureLevel() >= FeatureLevel.RELEASE_0_7
+                ? report.optional("follower", id -> id.integer(Long.MIN_VALUE, Long.MAX_VALUE), BackupProgress.UNNAMED)
+                : BackupProgress.UNNAMED;
         return new BackupProgress(
-                report.optional("followed", version -> version.checkText(Version::parse), Version.ZERO),
+                Map.of(
+                        follower,
+                        report.optional("followed", version -> version.checkText(Version::parse), Version.ZERO)),
                 report.optional("fullAgeMs", age -> now - age.integer(0, now), 0L),
                 report.optional("continuousAgeMs", age -> now - age.integer(0, now), 0L));
     }

@@ -92,11 +92,18 @@ public final class Operator {
      *
      * @param age of what it holds; null if it is only beginning
      */
-    public CompletableFuture<AdminActions.Reported> reportContinuousBackup(Version through, @Nullable Duration age) {
+    public CompletableFuture<AdminActions.Reported> reportContinuousBackup(
+            long follower, Version through, @Nullable Duration age) {
         return report(
                 age == null
-                        ? Map.of("followed", through.toString())
-                        : Map.of("followed", through.toString(), "continuousAgeMs", age.toMillis()));
+                        ? Map.of("follower", follower, "followed", through.toString())
+                        : Map.of(
+                                "follower",
+                                follower,
+                                "followed",
+                                through.toString(),
+                                "continuousAgeMs",
+                                age.toMillis()));
     }
 
     private CompletableFuture<AdminActions.Reported> report(Map<String, Object> report) {

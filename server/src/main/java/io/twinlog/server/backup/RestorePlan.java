@@ -1,6 +1,7 @@
 package io.twinlog.server.backup;
 
 import io.twinlog.protocol.Version;
+import io.twinlog.server.backup.Timeline.Place;
 import io.twinlog.server.storage.BackupFile;
 import io.twinlog.server.storage.BackupPosition;
 import io.twinlog.server.storage.Folders;
@@ -8,13 +9,17 @@ import io.twinlog.server.storage.RestoreSource;
 import io.twinlog.transactions.state.ChangePosition;
 import io.twinlog.transactions.state.RedoRecord;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.util.ArrayList;
+import java.nio.file.attribute.FileTime;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
-/** The newest full backup in a folder that is not past a point, and the commits from there to the point, all checked. */
+/** The commit that a point stands for, a full backup that leads up to it, and the commits between the two, all checked. */
 public final class RestorePlan implements RestoreSource {
     public static final String FULL_SUFFIX = ".backup";
 
@@ -22,76 +27,159 @@ public final class RestorePlan implements RestoreSource {
         Version version() {
             return position.settled().version();
         }
+
+        /** In the order in which they were written. */
+        static List<Full> allIn(Path folder) throws IOException {
+            Map<Full, FileTime> written = new LinkedHashMap<>();
+            for (Path path : Folders.list(folder)) {
+                if (path.toString().endsWith(FULL_SUFFIX)) {
+                    FileTime time = Files.getLastModifiedTime(path);
+                    BackupFile.positionOf(path).ifPresent(position -> written.put(new Full(path, position), time));
+                }
+            }
+            return written.entrySet().stream()
+                    .sorted(Map.Entry.comparingByValue())
+                    .map(Map.Entry::getKey)
+                    .toList();
+        }
+    }
+
+    private enum Fit {
+        LEADS_THERE,
+        IS_PAST_IT,
+        IS_OF_ANOTHER_HISTORY
     }
 
     private final Full full;
-    private final List<ChangeFile> files;
+    private final Stretch stretch;
+    private final ChangePosition end;
     private final RestorePoint point;
-    private ChangePosition reached;
-    /** Those after the full backup's position. It has the first few itself. */
-    private long commits;
-    /** The last time at which the tables are known to have been as the restore gives them, by the clock that expires rows. */
-    private long unchangedUntilMillis;
 
-    private RestorePlan(Full full, List<ChangeFile> files, RestorePoint point) {
+    private RestorePlan(Full full, Place end, RestorePoint point) {
         this.full = full;
-        this.files = files;
+        this.stretch = end.stretch();
+        this.end = end.position();
         this.point = point;
-        this.reached = full.position.settled();
     }
 
     /** Throws, with the reason, unless the folder can give exactly that point. */
     public static RestorePlan of(Path folder, RestorePoint point) throws IOException {
-        List<Full> fulls = new ArrayList<>();
-        for (Path path : Folders.list(folder)) {
-            if (path.toString().endsWith(FULL_SUFFIX)) {
-                BackupFile.positionOf(path).ifPresent(position -> fulls.add(new Full(path, position)));
-            }
-        }
-        return of(folder, fulls, point);
+        return of(folder, Full.allIn(folder), point);
     }
 
     static RestorePlan of(Path folder, List<Full> fulls, RestorePoint point) throws IOException {
-        List<ChangeFile> files = ChangeFile.allIn(folder);
+        Timeline timeline = new Timeline(Stretch.allOf(filesFor(folder, fulls)));
+        Place end = timeline.find(point);
+        List<Full> oldestFirst =
+                fulls.stream().sorted(Comparator.comparing(Full::version)).toList();
+        Optional<Full> newer =
+                point.equals(RestorePoint.LATEST) ? newerThanAllChanges(oldestFirst, timeline) : Optional.empty();
+        return newer.isPresent()
+                ? new RestorePlan(
+                        newer.get(),
+                        new Place(end.stretch(), newer.get().position.settled()),
+                        point)
+                : choose(oldestFirst, timeline, end, point);
+    }
+
+    private static List<ChangeFile> filesFor(Path folder, List<Full> fulls) throws IOException {
+        List<ChangeFile> files = ChangeFile.allAsCopied(folder);
         if (files.isEmpty() || fulls.isEmpty()) {
             throw new IOException(folder + " is not a whole continuous backup: it has no "
                     + (files.isEmpty() ? "file of changes" : "full backup"));
         }
-        History history = History.at(point, files);
-        List<Full> oldestFirst = new ArrayList<>();
-        for (Full full : fulls) {
-            if (full.position.clusterId() != files.getLast().clusterId()) {
-                throw new IOException(full.path + " and " + files.getLast().path() + " are of different clusters");
-            } else if (history.files().equals(files) || history.contains(full.position.settled())) {
-                oldestFirst.add(full);
-            }
-        }
-        if (oldestFirst.isEmpty()) {
-            throw new IOException(
-                    "there is no full backup for " + history.files().getFirst().path());
-        }
-        oldestFirst.sort(Comparator.comparing(Full::version));
-        for (Full full : oldestFirst.reversed()) {
-            if (point.includes(full.position.settled())) {
-                RestorePlan plan = new RestorePlan(full, history.files(), point);
-                plan.forEachCommit(_ -> {});
-                if (plan.commits >= full.position.unsettledCommits() || point.equals(RestorePoint.LATEST)) {
-                    return plan;
-                }
-            }
-        }
-        ChangePosition oldest = oldestFirst.getFirst().position.settled();
-        throw new IOException(point + " is before the oldest full backup, which was taken after "
-                + describe(oldest.version(), oldest.timeMillis()));
+        checkAreOfOneCluster(fulls, files);
+        return files;
     }
 
-    static String describe(Version version, long millis) {
-        return "version " + version + " (" + Instant.ofEpochMilli(millis) + ")";
+    static void checkAreOfOneCluster(List<Full> fulls, List<ChangeFile> files) throws IOException {
+        Map<Long, Path> byCluster = new LinkedHashMap<>();
+        fulls.forEach(full -> byCluster.put(full.position.clusterId(), full.path));
+        files.forEach(file -> byCluster.put(file.clusterId(), file.path()));
+        List<Path> examples = List.copyOf(byCluster.values());
+        if (examples.size() > 1) {
+            throw new IOException(examples.getFirst() + " and " + examples.getLast() + " are of different clusters");
+        }
+    }
+
+    /** One that was taken while the follower was stopped or behind. */
+    private static Optional<Full> newerThanAllChanges(List<Full> oldestFirst, Timeline timeline) throws IOException {
+        ChangeFile last = timeline.stretches().getLast().last();
+        for (Full full : oldestFirst.reversed()) {
+            if (full.version().compareTo(last.end().version()) <= 0 || isAmong(full, timeline.stretches())) {
+                continue;
+            }
+            if (full.version().compareTo(last.through()) <= 0
+                    || full.position.settled().timeMillis() < last.end().timeMillis()) {
+                throw new IOException(
+                        "%s and %s may be of different histories. Restore the first by itself, or the folder until %s"
+                                .formatted(full.path, last.path(), last.end().version()));
+            }
+            return Optional.of(full);
+        }
+        return Optional.empty();
+    }
+
+    private static boolean isAmong(Full full, List<Stretch> stretches) throws IOException {
+        for (Stretch stretch : stretches) {
+            if (stretch.contains(full.position.settled())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static RestorePlan choose(List<Full> oldestFirst, Timeline timeline, Place end, RestorePoint point)
+            throws IOException {
+        List<Full> inStretch = oldestFirst.stream()
+                .filter(full -> end.stretch().covers(full.version()))
+                .toList();
+        IOException refusal = null;
+        for (Full full : byPreference(inStretch, end.position().version())) {
+            RestorePlan plan = new RestorePlan(full, end, point);
+            try {
+                Fit fit = plan.walk(_ -> {});
+                if (fit == Fit.LEADS_THERE) {
+                    return plan;
+                } else if (fit == Fit.IS_OF_ANOTHER_HISTORY && refusal == null) {
+                    refusal = plan.ofAnotherHistory();
+                }
+            } catch (IOException damage) {
+                refusal = damage;
+            }
+        }
+        int number = timeline.stretches().indexOf(end.stretch());
+        if (refusal != null) {
+            throw refusal;
+        } else if (number > 0) {
+            throw timeline.endsBefore(timeline.stretches().get(number - 1), point);
+        } else if (oldestFirst
+                        .getFirst()
+                        .version()
+                        .compareTo(end.stretch().start().version())
+                < 0) {
+            throw new IOException("the changes that follow " + oldestFirst.getFirst().path + " are missing");
+        }
+        throw Timeline.beforeOldest(point, oldestFirst.getFirst().position.settled());
+    }
+
+    /**
+     * The newest comes first. Those that cannot prove which unsettled commits they hold come last, and of these the oldest
+     * first, since the follower began from that.
+     */
+    private static List<Full> byPreference(List<Full> oldestFirst, Version end) {
+        List<Full> early = oldestFirst.stream()
+                .filter(full -> full.version().compareTo(end) <= 0)
+                .toList();
+        return Stream.concat(
+                        early.reversed().stream().filter(full -> full.position.namesItsUnsettled()),
+                        early.stream().filter(full -> !full.position.namesItsUnsettled()))
+                .toList();
     }
 
     /** The version and the time of the last commit that the restore gives. */
     public String describeEnd() {
-        return describe(reached.version(), reached.timeMillis());
+        return Timeline.describe(end.version(), end.timeMillis());
     }
 
     @Override
@@ -104,98 +192,59 @@ public final class RestorePlan implements RestoreSource {
      * so they only place a time between those two.
      */
     @Override
-    public long expiryMillis() {
-        long quietMillis =
-                reached.version().equals(point.version()) ? 0 : unchangedUntilMillis - reached.expiryMillis();
-        return reached.expiryMillis() + Math.max(0, Math.min(quietMillis, point.millis() - reached.timeMillis()));
+    public long expiryMillis() throws IOException {
+        if (end.expiryMillis() == 0 || end.version().equals(point.version())) {
+            return end.expiryMillis();
+        }
+        long quietMillis = unchangedUntilMillis() - end.expiryMillis();
+        return end.expiryMillis() + Math.max(0, Math.min(quietMillis, point.millis() - end.timeMillis()));
+    }
+
+    /** The last time at which the tables are known to have been as the restore gives them, by the clock that expires rows. */
+    private long unchangedUntilMillis() throws IOException {
+        try (Stretch.Cursor cursor = stretch.readFromBefore(end.version())) {
+            return end.version().compareTo(stretch.last().end().version()) < 0
+                            && cursor.skipTo(end)
+                            && cursor.next() != null
+                    ? cursor.position().expiryMillis()
+                    : Math.max(stretch.last().expiryMillis(), full.position.expiryMillis());
+        }
     }
 
     @Override
     public void forEachCommit(Visitor visitor) throws IOException {
-        reached = full.position.settled();
-        commits = 0;
-        unchangedUntilMillis = full.position.expiryMillis();
-        int next = files.size() - 1;
-        while (next > 0 && files.get(next).start().version().compareTo(full.version()) > 0) {
-            next--;
-        }
-        ChangeFile file = files.get(next);
-        boolean isNewest = next == files.size() - 1 && !file.isContinued() && point.equals(RestorePoint.LATEST);
-        if (file.end().version().compareTo(full.version()) < 0 && isNewest) {
-            if (file.through().compareTo(full.version()) >= 0 || file.end().timeMillis() > reached.timeMillis()) {
-                throw ofAnotherHistory(file);
-            }
-            return;
-        } else if (file.end().version().compareTo(full.version()) < 0
-                || file.start().version().compareTo(full.version()) > 0) {
-            throw new IOException("the changes that follow " + full.path + " are missing");
-        }
-        while (readsPastEndOf(file, visitor)) {
-            if (++next == files.size() || !files.get(next).start().equals(reached)) {
-                checkEndsAt(file);
-                return;
-            }
-            file = files.get(next);
+        if (walk(visitor) != Fit.LEADS_THERE) {
+            throw ofAnotherHistory();
         }
     }
 
-    private IOException ofAnotherHistory(ChangeFile file) {
-        return new IOException(full.path + " and " + file.path() + " are of different histories");
-    }
-
-    /** Returns false if the point lies in this file. */
-    private boolean readsPastEndOf(ChangeFile file, Visitor visitor) throws IOException {
-        try (ChangeFile.Reader reader = new ChangeFile.Reader(file)) {
-            for (ChangePosition at = file.start(); !at.equals(reached); ) {
-                RedoRecord earlier = reader.next();
-                if (earlier == null) {
-                    throw ofAnotherHistory(file);
+    /** Visits the commits up to the end that the full backup lacks. */
+    private Fit walk(Visitor visitor) throws IOException {
+        BackupPosition position = full.position;
+        int held = 0;
+        if (!position.settled().equals(end)) {
+            try (Stretch.Cursor cursor = stretch.readFromBefore(full.version())) {
+                if (!cursor.skipTo(position.settled())) {
+                    return Fit.IS_OF_ANOTHER_HISTORY;
                 }
-                at = earlier.commit().position();
-            }
-            while (!reached.version().equals(point.version())) {
-                RedoRecord record = reader.next();
-                unchangedUntilMillis = record == null
-                        ? file.expiryMillis()
-                        : record.commit().position().expiryMillis();
-                if (record == null) {
-                    return true;
-                } else if (!point.includes(record.commit().position())) {
-                    checkIsAfterPoint(record.commit().version());
-                    break;
-                }
-                reached = record.commit().position();
-                if (++commits > full.position.unsettledCommits()) {
-                    visitor.visit(record);
+                while (!cursor.position().equals(end)) {
+                    RedoRecord record = cursor.next();
+                    if (record == null) {
+                        return Fit.IS_OF_ANOTHER_HISTORY;
+                    } else if (held == position.unsettledCommits()) {
+                        visitor.visit(record);
+                    } else if (!position.mayHold(held++, record.commit())) {
+                        return Fit.IS_OF_ANOTHER_HISTORY;
+                    }
                 }
             }
-            return false;
         }
+        return held == position.unsettledCommits() || point.equals(RestorePoint.LATEST)
+                ? Fit.LEADS_THERE
+                : Fit.IS_PAST_IT;
     }
 
-    /** A commit that a reset has moved to the end of its epoch may have been answered with an earlier version. */
-    private void checkIsAfterPoint(Version next) throws IOException {
-        Version wanted = point.version();
-        if (next.epoch() == wanted.epoch()
-                && next.position() >= Version.END_OF_EPOCH
-                && wanted.position() < Version.END_OF_EPOCH) {
-            throw new IOException(("a reset has left it unknown which of the last commits of epoch %d came by %s."
-                            + " Restore until %s to leave them out, or until %d.0 to have them")
-                    .formatted(wanted.epoch(), point, reached.version(), wanted.epoch() + 1));
-        }
-    }
-
-    private void checkEndsAt(ChangeFile file) throws IOException {
-        String end = describe(file.through(), file.throughMillis());
-        if (point.isReachedBy(file)) {
-            return;
-        } else if (file.isContinued()) {
-            throw new IOException("the file after " + file.path() + " is missing. The backup is whole up to " + end);
-        } else if (!file.equals(files.getLast())) {
-            throw new IOException("the backup has a gap after " + end + ", and no full backup from there "
-                    + (point.equals(RestorePoint.LATEST) ? "on" : "to " + point));
-        } else if (!point.equals(RestorePoint.LATEST)) {
-            throw new IOException("the backup ends at " + end + ", before " + point);
-        }
+    private IOException ofAnotherHistory() {
+        return new IOException(full.path + " and " + stretch.last().path() + " are of different histories");
     }
 }

@@ -2,7 +2,6 @@ package io.twinlog.server.backup;
 
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Version;
-import io.twinlog.transactions.state.ChangePosition;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -31,18 +30,12 @@ public record RestorePoint(Version version, long millis) {
         }
     }
 
-    boolean includes(ChangePosition commit) {
-        return commit.version().compareTo(version) <= 0 && commit.timeMillis() <= millis;
-    }
-
-    boolean isReachedBy(ChangeFile file) {
-        return file.through().compareTo(version) >= 0 || file.throughMillis() >= millis;
+    boolean isTime() {
+        return millis != LATEST.millis;
     }
 
     @Override
     public String toString() {
-        return millis == LATEST.millis
-                ? "version " + version
-                : Instant.ofEpochMilli(millis).toString();
+        return isTime() ? Instant.ofEpochMilli(millis).toString() : "version " + version;
     }
 }

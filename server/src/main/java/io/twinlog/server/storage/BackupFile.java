@@ -47,7 +47,7 @@ public final class BackupFile {
         return line + ", checksum " + HexFormat.of().toHexDigits(checksum) + "\n";
     }
 
-    /** The command of release 0.5 writes this form for level 5 too. */
+    /** The command of release 0.5 writes this form for the later levels too. */
     private static String plainFirstLine(int level) {
         return level == FeatureLevel.LOWEST ? "twinlog-backup 1\n" : "twinlog-backup 2, feature level " + level + "\n";
     }
@@ -109,24 +109,44 @@ public final class BackupFile {
      * @param progress gets the bytes read so far
      */
     static int read(Path file, CheckpointWriter to, LongConsumer progress) throws IOException {
-        int level = readWhile(file, progress, part -> {
+        FirstLine first = readWhile(file, progress, part -> {
             to.write(part);
             return true;
         });
-        // A plain first line has no checksum, but only level 5 gives a position.
-        return positionOf(file).isPresent() ? Math.max(level, FeatureLevel.RELEASE_0_6) : level;
+        // A plain first line has no checksum, but no level below 5 gives a position.
+        return positionOf(file).isPresent() ? Math.max(first.level, FeatureLevel.RELEASE_0_6) : first.level;
+    }
+
+    /** Reads all of it, and throws if it is damaged or cut short. */
+    public static void check(Path file) throws IOException {
+        PartSequence sequence = new PartSequence();
+        try {
+            var _ = readWhile(file, _ -> {}, part -> {
+                var _ = sequence.next(part);
+                return true;
+            });
+            sequence.checkWhole();
+        } catch (IOException damage) {
+            throw new IOException("cannot use " + file + ": " + damage.getMessage(), damage);
+        }
     }
 
     /** Empty for a backup of a cluster that had no change log. */
     public static Optional<BackupPosition> positionOf(Path file) throws IOException {
         List<byte[]> first = new ArrayList<>();
-        var _ = readWhile(file, _ -> {}, part -> !first.add(part));
+        FirstLine line = readWhile(file, _ -> {}, part -> !first.add(part));
         try {
-            return first.stream()
+            Optional<BackupPosition> position = first.stream()
                     .map(CheckpointPart::decode)
                     .filter(part -> part.file().equals(BackupPosition.FILE))
                     .map(part -> BackupPosition.decode(part.content()))
                     .findFirst();
+            if (position.isEmpty()
+                    && line.level > FeatureLevel.RELEASE_0_6
+                    && line.text.equals(plainFirstLine(line.level))) {
+                throw new IOException(file + " is not a Twinlog backup, or its first line is damaged");
+            }
+            return position;
         } catch (MalformedException damage) {
             throw new IOException(file + " is damaged in its first part: " + damage.getMessage(), damage);
         }
@@ -137,7 +157,7 @@ public final class BackupFile {
         boolean take(byte[] part) throws IOException;
     }
 
-    private static int readWhile(Path file, LongConsumer progress, PartReader reader) throws IOException {
+    private static FirstLine readWhile(Path file, LongConsumer progress, PartReader reader) throws IOException {
         try (DataInputStream in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
             FirstLine first = readFirstLine(file, in);
             long size = Files.size(file);
@@ -153,7 +173,7 @@ public final class BackupFile {
                 }
                 position += Integer.BYTES + length;
             }
-            return first.level;
+            return first;
         } catch (EOFException e) {
             throw new IOException(file + " is cut short", e);
         }

@@ -58,7 +58,11 @@ final class BackupTables {
         Optional<byte[]> header = header();
         return state.changeLogHead()
                 .map(head -> new BackupPosition(
-                        header.map(RestoreMark::clusterIdIn).orElse(0L), head, state.unsettledCommits(), expiryMillis));
+                        header.map(RestoreMark::clusterIdIn).orElse(0L),
+                        head,
+                        state.unsettledCommits().size(),
+                        expiryMillis,
+                        state.unsettledCommits()));
     }
 
     private Optional<byte[]> header() throws IOException {

@@ -13,6 +13,7 @@ import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.SchemaEdit;
 import io.twinlog.protocol.Storage;
+import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Version;
@@ -27,8 +28,10 @@ import io.twinlog.transactions.state.LoggedCommit;
 import io.twinlog.transactions.state.RedoPage;
 import io.twinlog.transactions.state.RedoRecord;
 import io.twinlog.transactions.state.SchemaChange;
+import io.twinlog.transactions.state.StoredState;
 import io.twinlog.transactions.state.TableRef;
 import io.twinlog.transactions.state.TableWrites;
+import io.twinlog.transactions.state.UnsettledCommit;
 import io.twinlog.transactions.state.Writes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,12 +66,21 @@ class RestorePlanTest {
     /** After so many commits. */
     private final List<ChangePosition> positions = new ArrayList<>();
 
+    private final List<UnsettledCommit> whileUnsettled = new ArrayList<>();
+
     private Random random = new Random(0);
     private long startMillis;
 
     private List<byte[]> apply(DiskCommand command) {
         WriteBatch effects = new WriteBatch();
         disk.apply(disk.applied() + 1, command.encode(), effects);
+        if (command instanceof DiskCommand.Commit && effects.changes().getFirst() instanceof WriteBatch.Put outbox) {
+            StoredState stored = new StoredState();
+            stored.add(new StoredRow(
+                    new byte[] {StoreKeys.ENGINE, 's'}, disk.schema().encode()));
+            stored.add(new StoredRow(outbox.key(), outbox.value()));
+            whileUnsettled.addAll(stored.unsettledCommits());
+        }
         return effects.changes().stream()
                 .filter(change -> change instanceof WriteBatch.Put put && put.key()[0] == StoreKeys.CHANGES)
                 .map(change -> ((WriteBatch.Put) change).value())
@@ -120,6 +132,7 @@ class RestorePlanTest {
         random = new Random(seed);
         records.clear();
         positions.clear();
+        whileUnsettled.clear();
         disk.unload();
         disk.reset(1, 1, new WriteBatch());
         apply(new DiskCommand.Register(1));
@@ -150,7 +163,13 @@ class RestorePlanTest {
 
     private RestorePlan.Full fullAfter(int settled, int unsettled) {
         return new RestorePlan.Full(
-                Path.of("full-" + settled), new BackupPosition(CLUSTER, positions.get(settled), unsettled, 0));
+                Path.of("full-" + settled),
+                new BackupPosition(
+                        CLUSTER,
+                        positions.get(settled),
+                        unsettled,
+                        0,
+                        List.copyOf(whileUnsettled.subList(settled, settled + unsettled))));
     }
 
     private static String text(RedoRecord record) {
@@ -304,11 +323,11 @@ class RestorePlanTest {
         assertRefused(
                 "different histories",
                 RestorePoint.LATEST,
-                new RestorePlan.Full(folder, new BackupPosition(CLUSTER, forked, 0, 0)));
+                new RestorePlan.Full(folder, new BackupPosition(CLUSTER, forked, 0, 0, List.of())));
         assertRefused(
                 "different clusters",
                 RestorePoint.LATEST,
-                new RestorePlan.Full(folder, new BackupPosition(1, own, 0, 0)));
+                new RestorePlan.Full(folder, new BackupPosition(1, own, 0, 0, List.of())));
         assertThatIOException()
                 .isThrownBy(() -> new ChangeWriter(folder, 1))
                 .withMessageContaining("Use another folder");
@@ -352,6 +371,102 @@ class RestorePlanTest {
             Files.delete(file);
         }
         assertRefused("different histories", RestorePoint.LATEST, fulls);
+    }
+
+    private void save(ChangeWriter writer, int after, int through) throws IOException {
+        if (!positions.get(after).equals(writer.end())) {
+            writer.restartAt(positions.get(after));
+        }
+        ChangePosition head = positions.get(through);
+        writer.append(new RedoPage(false, head.version(), head, 0, records.subList(after, through)), head.timeMillis());
+    }
+
+    /** Nine commits in three files, of which the second has the wrong clock. */
+    private void saveWithAClockOffBy(long millis) throws IOException {
+        begin(1);
+        try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER, 1)) {
+            for (int after = 0; after < 9; after += 3) {
+                startMillis = 100_000 + (after == 3 ? millis : 0);
+                IntStream.rangeClosed(after + 1, after + 3).forEach(this::commit);
+                save(writer, after, after + 3);
+            }
+        }
+    }
+
+    @Test
+    void aFullBackupUnderASlowClockDoesNotPassForAnEarlierOne() throws IOException {
+        saveWithAClockOffBy(-50_000);
+        assertRefused("after version 1.20, and after version 1.60", atSecond(102), fullAfter(0, 0), fullAfter(6, 0));
+        assertThat(restore(atSecond(108), fullAfter(0, 0), fullAfter(6, 0))).isEqualTo(commits(6, 8));
+
+        Files.delete(files().getFirst());
+        Files.delete(files().getFirst());
+        assertRefused("before the oldest", atSecond(102), fullAfter(6, 0));
+    }
+
+    @Test
+    void aFastClockDoesNotHideTheCommitsAfterIt() throws IOException {
+        saveWithAClockOffBy(DAY_MILLIS);
+        assertRefused("after version 1.30, and after version 1.80", atSecond(108), fullAfter(0, 0));
+    }
+
+    @Test
+    void aFullBackupWithAnUnsettledCommitOfAnotherHistoryIsPassedOver() throws IOException {
+        begin(1);
+        commit(1);
+        startMillis = 100_000;
+        commit(2);
+        RestorePlan.Full forked = fullAfter(1, 1);
+        RestorePlan.Full ofTheLastRelease =
+                new RestorePlan.Full(forked.path(), new BackupPosition(CLUSTER, positions.get(1), 1, 0, List.of()));
+        startMillis = 0;
+        backUp(1);
+
+        assertThat(restore(atSecond(3), fullAfter(0, 0), forked)).isEqualTo(commits(0, 3));
+        assertThat(restore(atSecond(3), fullAfter(0, 0), ofTheLastRelease)).isEqualTo(commits(0, 3));
+        assertRefused("different histories", atSecond(3), forked);
+    }
+
+    @Test
+    void aMissingLastFileIsNoticedAfterAGap() throws IOException {
+        begin(1);
+        IntStream.rangeClosed(1, 9).forEach(this::commit);
+        try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) {
+            save(writer, 0, 3);
+            save(writer, 6, 9);
+        }
+        Files.delete(files().getLast());
+        assertRefused("is missing", RestorePoint.LATEST, fullAfter(0, 0), fullAfter(6, 0));
+    }
+
+    @Test
+    void aFollowerStopsIfItsLockWasDeletedAndAnotherHasCome() throws IOException {
+        begin(1);
+        IntStream.rangeClosed(1, 9).forEach(this::commit);
+        try (ChangeWriter first = new ChangeWriter(folder, CLUSTER, 1)) {
+            save(first, 0, 3);
+            Files.delete(folder.resolve(".lock"));
+            try (ChangeWriter second = new ChangeWriter(folder, CLUSTER, 1)) {
+                save(second, 3, 9);
+                assertThatIOException().isThrownBy(() -> save(first, 3, 5)).withMessageContaining("another process");
+            }
+        }
+        assertThat(restore(RestorePoint.LATEST, fullAfter(0, 0))).isEqualTo(commits(0, 9));
+    }
+
+    @Test
+    void aCopyWithAnEarlierSizeThanItsHeaderGivesTheEarlierCommits() throws IOException {
+        begin(1);
+        IntStream.rangeClosed(1, 9).forEach(this::commit);
+        try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) {
+            save(writer, 0, 3);
+            Path file = files().getLast();
+            int size = (int) Files.size(file);
+            save(writer, 3, 9);
+            Files.write(file, Arrays.copyOf(Files.readAllBytes(file), size));
+        }
+        assertThat(restore(RestorePoint.LATEST, fullAfter(0, 0))).isEqualTo(commits(0, 3));
+        assertRefused("the backup ends at version 1.30", RestorePoint.parse("1.40"), fullAfter(0, 0));
     }
 
     private static RestorePoint atSecond(int second) {

@@ -139,7 +139,7 @@ class RestoreTest {
         Path files = Files.createDirectory(folder.resolve("files"));
         Files.write(
                 files.resolve(BackupPosition.FILE),
-                new BackupPosition(1, new ChangePosition(Version.ZERO, 0, 0, 0), 0, 0).encode());
+                new BackupPosition(1, new ChangePosition(Version.ZERO, 0, 0, 0), 0, 0, List.of()).encode());
         Path lowered = folder.resolve("lowered");
         BackupFile.write(lowered, FeatureLevel.RELEASE_0_5, new CheckpointReader(files)::read);
         assertThat(BackupFile.read(lowered, new CheckpointWriter(data), _ -> {}))

@@ -16,6 +16,7 @@ import io.twinlog.cluster.disklog.RestoreMark;
 import io.twinlog.node.NodeSettings;
 import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Version;
@@ -369,13 +370,21 @@ class RevokedTokensTest {
 
     @Test
     void aRecoveredFolderRevivesNoTokenUnconfirmed() {
-        SimulatedNode survivor = follower();
+        recoverFrom(follower(), new WriteBatch());
+    }
+
+    @Test
+    void norDoesOneThatHasLostItsLog() {
+        recoverFrom(follower(), new WriteBatch().deleteRange(new byte[] {0}, new byte[] {(byte) 0xFF}));
+    }
+
+    private void recoverFrom(SimulatedNode survivor, WriteBatch lossOfLog) {
         survivor.kill();
         delete("leaked");
         cluster.nodes().forEach(SimulatedNode::kill);
         Task tool = survivor.host().spawn();
-        new DiskStore(cluster.world(), tool, survivor.logDisk())
-                .write(RestoreMark.batch(FeatureLevel.LOWEST), true, tool::kill);
+        DiskStore log = new DiskStore(cluster.world(), tool, survivor.logDisk());
+        log.write(lossOfLog, true, () -> log.write(RestoreMark.batch(FeatureLevel.LOWEST), true, tool::kill));
         cluster.runFor(SECOND);
         survivor.setSettings(new NodeSettings(
                 ClusterSettings.defaults(survivor.name(), List.of(survivor.seat())),

@@ -3,30 +3,79 @@ package io.twinlog.transactions.state;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Version;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * What backups have reported to the cluster. Each part is zero until one has.
  *
- * @param followed a continuous backup needs no commit up to this version
+ * @param followers by the id of each continuous backup, the version up to which it needs no commit
  * @param fullMillis when the last full backup began
  * @param continuousMillis the time that a continuous backup has reached
  */
-public record BackupProgress(Version followed, long fullMillis, long continuousMillis) {
-    public static final BackupProgress NONE = new BackupProgress(Version.ZERO, 0, 0);
+public record BackupProgress(Map<Long, Version> followers, long fullMillis, long continuousMillis) {
+    public static final BackupProgress NONE = new BackupProgress(Map.of(), 0, 0);
+
+    /** The id that all followers share below feature level 6, and those of release 0.6 always. */
+    public static final long UNNAMED = 0;
+
+    public static final int MOST_FOLLOWERS = 64;
+
+    /** No commit has this version. In place of the unnamed follower's, it announces a list. */
+    private static final Version LIST_FOLLOWS = new Version(0, 1);
+
+    public BackupProgress {
+        Map<Long, Version> sorted = new TreeMap<>(followers);
+        sorted.values().removeIf(version -> version.epoch() == 0);
+        while (sorted.size() > MOST_FOLLOWERS) {
+            sorted.values().remove(Collections.min(sorted.values()));
+        }
+        followers = Collections.unmodifiableMap(sorted);
+    }
+
+    public BackupProgress(Version followed, long fullMillis, long continuousMillis) {
+        this(Map.of(UNNAMED, followed), fullMillis, continuousMillis);
+    }
+
+    /** Whether some follower has yet to save the commit of this version. */
+    public boolean awaits(Version commit) {
+        return followers.values().stream().anyMatch(followed -> followed.compareTo(commit) < 0);
+    }
 
     public BackupProgress updatedBy(BackupProgress news) {
+        Map<Long, Version> all = new TreeMap<>(followers);
+        all.putAll(news.followers);
         return new BackupProgress(
-                news.followed.equals(Version.ZERO) ? followed : news.followed,
+                all,
                 news.fullMillis == 0 ? fullMillis : news.fullMillis,
                 news.continuousMillis == 0 ? continuousMillis : news.continuousMillis);
     }
 
+    BackupProgress withFollowersAt(Predicate<Version> kept) {
+        Map<Long, Version> left = new TreeMap<>(followers);
+        left.values().removeIf(kept.negate());
+        return new BackupProgress(left, fullMillis, continuousMillis);
+    }
+
     ByteSink write(ByteSink out) {
-        followed.write(out);
+        if (followers.keySet().stream().allMatch(id -> id == UNNAMED)) {
+            followers.getOrDefault(UNNAMED, Version.ZERO).write(out);
+        } else {
+            LIST_FOLLOWS.write(out);
+            out.writeList(
+                    followers.entrySet(), (follower, to) -> follower.getValue().write(to.writeLong(follower.getKey())));
+        }
         return out.writeVarLong(fullMillis).writeVarLong(continuousMillis);
     }
 
     static BackupProgress read(ByteSource in) {
-        return new BackupProgress(Version.read(in), in.readVarLong(), in.readVarLong());
+        Version unnamed = Version.read(in);
+        Map<Long, Version> followers = new TreeMap<>(Map.of(UNNAMED, unnamed));
+        for (int left = unnamed.equals(LIST_FOLLOWS) ? in.readVarInt() : 0; left > 0; left--) {
+            followers.put(in.readLong(), Version.read(in));
+        }
+        return new BackupProgress(followers, in.readVarLong(), in.readVarLong());
     }
 }

@@ -216,9 +216,8 @@ public final class ChangeLog {
     }
 
     private void purgeAndWriteOutline(WriteBatch effects) {
-        Version followed = backups.followed();
-        while (!drops.isEmpty()
-                && (!reaches(followed) || drops.getFirst().version.compareTo(followed) <= 0)) {
+        backups = backups.withFollowersAt(this::reaches);
+        while (!drops.isEmpty() && !backups.awaits(drops.getFirst().version)) {
             int tableId = drops.removeFirst().tableId;
             for (Segment segment : segments.reversed()) {
                 effects.deleteRange(segment.start(tableId), segment.start(tableId + 1));

@@ -13,24 +13,20 @@ import org.jspecify.annotations.Nullable;
 /** The epoch and the schema in a table store that no node is using, such as a backup's. */
 public final class StoredState {
     private final List<StoredRow> rows = new ArrayList<>();
-    private final List<SchemaChange> unsettled = new ArrayList<>();
     private @Nullable DiskState settling;
-    private int unsettledCommits;
+    private final List<UnsettledCommit.Outline> outbox = new ArrayList<>();
 
     /** Takes each row under {@link StoreKeys#ENGINE}, in order, and keeps little of them. */
     public void add(StoredRow row) {
         int kind = kindOf(row);
-        unsettledCommits += kind == DiskKeys.OUTBOX ? 1 : 0;
         if (kind == DiskKeys.HEAD
                 || kind == DiskKeys.SCHEMA
                 || kind == DiskKeys.TABLE
                 || kind == DiskKeys.TIME
                 || kind == DiskKeys.CHANGE_LOG) {
             rows.add(row);
-        } else if (kind == DiskKeys.OUTBOX
-                && DiskCommand.decode(row.value()) instanceof DiskCommand.Commit commit
-                && commit.schemaChange() != null) {
-            unsettled.add(commit.schemaChange());
+        } else if (kind == DiskKeys.OUTBOX && DiskCommand.decode(row.value()) instanceof DiskCommand.Commit commit) {
+            outbox.add(UnsettledCommit.Outline.of(commit));
         }
     }
 
@@ -68,8 +64,10 @@ public final class StoredState {
         return Optional.of(loaded().changeLog()).filter(ChangeLog::hasBegun).map(ChangeLog::head);
     }
 
-    public int unsettledCommits() {
-        return unsettledCommits;
+    /** The oldest first. */
+    public List<UnsettledCommit> unsettledCommits() {
+        DiskState state = loaded();
+        return UnsettledCommit.allOf(outbox, state.changeLog().head(), state.schema());
     }
 
     /** A new cluster must begin its own, since a watcher may have seen commits that these tables lack. */
@@ -93,8 +91,8 @@ public final class StoredState {
     /** With the changes of the commits that are not yet settled. */
     public Schema schema() {
         Schema schema = loaded().schema();
-        for (SchemaChange change : unsettled) {
-            schema = change.applyTo(schema);
+        for (UnsettledCommit.Outline commit : outbox) {
+            schema = commit.applyTo(schema);
         }
         return schema;
     }

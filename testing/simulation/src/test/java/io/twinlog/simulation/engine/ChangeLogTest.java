@@ -26,6 +26,7 @@ import io.twinlog.transactions.state.RedoPage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -494,8 +495,27 @@ class ChangeLogTest extends EngineScenario {
                 .isTrue();
     }
 
+    @Test
+    void theyStayForTheFollowerThatIsFurthestBehind() {
+        Version start = write("a", DISK);
+        report(1, start);
+        writeKilobytes(DISK, 10);
+        Version dropped = await(db.tables().dropAsync(DISK));
+        report(2, dropped);
+        restartInTurn();
+        report(2, dropped);
+        assertThat(RedoPage.decode(await(db.readChangeLogAsync(start, dropped))).records())
+                .hasSize(2);
+        report(1, dropped);
+        assertThat(storedBytes()).isLessThan(1 << 10);
+    }
+
     private void report(Version followed) {
-        assertThat(manager().node().engine().reportBackup(new BackupProgress(followed, 0, 0)))
+        report(BackupProgress.UNNAMED, followed);
+    }
+
+    private void report(long follower, Version followed) {
+        assertThat(manager().node().engine().reportBackup(new BackupProgress(Map.of(follower, followed), 0, 0)))
                 .isTrue();
         cluster.runFor(SECOND);
     }
