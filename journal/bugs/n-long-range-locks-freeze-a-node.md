@@ -6,4 +6,5 @@
 - **Fix:** A check counts once more for each 128 bytes that it may compare.
 - **Test:** `LockTableTest.checksAgainstTheLongRangesOfOthersCountByTheirBytes`. On processes the lock manager then stayed, and the worst small write took 0.5 s.
 - **Cost:** Such a writer gets `overloaded` for as long as the ranges are held.
-- **Not solved, or tried in vain:** A transaction's own locks still count as one each, or a legal one would always be refused. Its limits allow about a million such checks.
+
+A transaction's own ranges were [another bug](own-range-locks-depose-the-lock-manager.md).

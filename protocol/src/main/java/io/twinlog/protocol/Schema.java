@@ -18,7 +18,7 @@ public record Schema(long revision, int nextId, List<Table> tables, Identities i
     public static final Schema EMPTY = new Schema(0, FIRST_TABLE_ID, List.of());
 
     public Schema {
-        tables = List.copyOf(tables);
+        tables = TableList.of(tables);
     }
 
     public Schema(long revision, int nextId, List<Table> tables) {
@@ -46,7 +46,7 @@ public record Schema(long revision, int nextId, List<Table> tables, Identities i
     }
 
     public Optional<Table> find(String name) {
-        return tables.stream().filter(table -> table.name().equals(name)).findFirst();
+        return Optional.ofNullable(TableList.of(tables).named(name));
     }
 
     public @Nullable Table withId(int id) {

@@ -2,9 +2,14 @@ package io.twinlog.client.internal;
 
 import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Schema;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /** What nodes have told of the cluster's tables. It keeps to one history, and never names rows by the tables of another. */
 public final class Catalog {
+    private static final int MOST_RECENT = 4;
+
+    private final Queue<Schema> recent = new ArrayDeque<>(MOST_RECENT);
     private final long mostDroppedColumns;
     private volatile KnownTables current;
     private volatile int protocolVersion;
@@ -14,6 +19,20 @@ public final class Catalog {
     public Catalog(long mostDroppedColumns) {
         this.mostDroppedColumns = mostDroppedColumns;
         this.current = new KnownTables(Schema.EMPTY, mostDroppedColumns);
+    }
+
+    /** Gives an equal schema that other connections have too, if there is one. With many tables each copy is large. */
+    synchronized Schema share(Schema schema) {
+        for (Schema known : recent) {
+            if (known.revision() == schema.revision() && known.equals(schema)) {
+                return known;
+            }
+        }
+        if (recent.size() == MOST_RECENT) {
+            recent.remove();
+        }
+        recent.add(schema);
+        return schema;
     }
 
     /** Takes a schema from any node, which may be behind. */

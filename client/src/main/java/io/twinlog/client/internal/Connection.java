@@ -50,6 +50,7 @@ final class Connection implements Link.Listener {
     int clientCount;
 
     private final Timing timing;
+    private final Catalog catalog;
     private final Listener listener;
     private final Link link;
     private final IdentityHashMap<Statement, ProgramRef> prepared = new IdentityHashMap<>();
@@ -82,9 +83,10 @@ final class Connection implements Link.Listener {
     private boolean pingUnanswered = true;
     private long leastRoundTrip = Timing.NEVER;
 
-    Connection(KnownNode node, Driver driver, Timing timing, Request.Hello hello, Listener listener) {
+    Connection(KnownNode node, Driver driver, Timing timing, Catalog catalog, Request.Hello hello, Listener listener) {
         this.node = node;
         this.timing = timing;
+        this.catalog = catalog;
         this.listener = listener;
         openedAt = timing.now();
         lastUsed = openedAt;
@@ -289,12 +291,13 @@ final class Connection implements Link.Listener {
 
     private Reply withWholeSchema(Reply reply) {
         if (reply instanceof Reply.SchemaChanged changed) {
-            schema = changed.schema();
+            schema = catalog.share(changed.schema());
         } else if (reply instanceof Reply.SchemaEdited edited) {
-            schema = edited.edit().applyTo(schema);
-            return new Reply.SchemaChanged(schema);
+            schema = catalog.share(edited.edit().applyTo(schema));
+        } else {
+            return reply;
         }
-        return reply;
+        return new Reply.SchemaChanged(schema);
     }
 
     @Override

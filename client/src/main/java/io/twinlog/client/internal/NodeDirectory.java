@@ -91,7 +91,7 @@ final class NodeDirectory {
     Connection connect(KnownNode node) {
         if (node.connection == null) {
             Request.Hello hello = new Request.Hello(Wire.LOWEST_VERSION, Wire.HIGHEST_VERSION, clusterId, token.get());
-            node.connection = new Connection(node, driver, timing, hello, listener);
+            node.connection = new Connection(node, driver, timing, catalog, hello, listener);
         }
         return node.connection;
     }

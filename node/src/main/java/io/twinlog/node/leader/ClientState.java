@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** What the lock manager keeps, for its own registration only, beside a client's replicated {@link ClientRecord}. */
 final class ClientState {
     final long id;
+    final String principal;
 
     long attempt;
     /** Whether it has attached since the last sweep. Its binding knows of its other messages. */
@@ -23,7 +24,8 @@ final class ClientState {
     @Nullable
     SessionBinding binding;
 
-    ClientState(long id) {
+    ClientState(long id, String principal) {
+        this.principal = principal;
         this.id = id;
     }
 }

@@ -43,6 +43,7 @@ public final class LeaseCalls {
     private final LockTable locks;
     private final OpenLeases openLeases;
     private final LeaseKeeper keeper;
+    private final LeasePlaces places;
     private final Deque<Closing> closing = new ArrayDeque<>();
     private final ByteSink result = new ByteSink(16);
     private long nextRetryNanos;
@@ -53,13 +54,17 @@ public final class LeaseCalls {
         this.locks = locks;
         this.openLeases = new OpenLeases(context.memory());
         this.keeper = keeper;
+        this.places = new LeasePlaces(context);
     }
 
     public void take(ClientLink link, HandedCall call) {
         String principal = link.connection().principal();
         switch (call.request().command()) {
             case Command.GrantLease grant ->
-                run(call, keeper.onGrant(grant.ttlMs(), link), LeaseOperations.grant(grant.ttlMs(), principal));
+                run(
+                        call,
+                        keeper.onGrant(grant.ttlMs(), link),
+                        LeaseOperations.grant(grant.ttlMs(), principal, places::take));
             case Command.RenewLease renew -> renew(link, call, renew.lease(), principal);
             case Command.EndLease end -> {
                 long number = end.lease().granted().position();

@@ -5,6 +5,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
+import io.twinlog.transactions.admission.Places;
 import io.twinlog.transactions.admission.SessionBinding;
 import io.twinlog.transactions.commit.Safepoint;
 import io.twinlog.transactions.execute.MemoryQuota;
@@ -14,6 +15,7 @@ import io.twinlog.transactions.state.Outcomes;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 
@@ -30,6 +32,7 @@ public final class SessionKeeper {
     private final Sequencer sequencer;
 
     private final Map<Long, ClientState> clients = new LinkedHashMap<>();
+    private final Places places = new Places(MAX_SESSIONS);
     private final DiskCommits diskCommits;
     private final MemoryQuota room;
 
@@ -49,7 +52,11 @@ public final class SessionKeeper {
         this.registration = registration;
         this.sequencer = sequencer;
 
-        context.memory().outcomes().clientIds().forEach(id -> clients.put(id, new ClientState(id)));
+        Outcomes outcomes = context.memory().outcomes();
+        for (long id : outcomes.clientIds()) {
+            clients.put(
+                    id, admit(id, Objects.requireNonNull(outcomes.session(id)).principal()));
+        }
         this.silences = new IdleTimes(
                 new ProgressNotes(context, sequencer, ProgressNotes.Topic.SESSION_SILENCE), clients.keySet());
         this.startNanos = context.clock().nowNanos();
@@ -67,11 +74,11 @@ public final class SessionKeeper {
             link.reject(ErrorCode.FORBIDDEN.failure("that client id is zero, or belongs to another credential"));
             return;
         }
-        if (clients.size() >= MAX_SESSIONS && !clients.containsKey(attach.clientId())) {
+        if (!places.hasRoom(principal, 1) && !clients.containsKey(attach.clientId())) {
             link.accept(new Reply.Detached(context.memory().epoch(), "", "the limit is " + MAX_SESSIONS + " sessions"));
             return;
         }
-        ClientState client = clients.computeIfAbsent(attach.clientId(), ClientState::new);
+        ClientState client = clients.computeIfAbsent(attach.clientId(), id -> admit(id, principal));
         if (attach.attempt() <= client.attempt) {
             link.accept(movedOn());
             return;
@@ -90,6 +97,11 @@ public final class SessionKeeper {
         MemoryEntry.openSession(sequencer.entry(), client.id, principal);
         sequencer.takePosition(stopped);
         sequencer.afterCommit(() -> answer(client, attach.attempt()));
+    }
+
+    private ClientState admit(long id, String principal) {
+        places.add(principal, 1);
+        return new ClientState(id, principal);
     }
 
     private Reply movedOn() {
@@ -142,7 +154,9 @@ public final class SessionKeeper {
             unbind(link);
             link.connection().close();
         }
-        clients.remove(client.id);
+        if (clients.remove(client.id) != null) {
+            places.add(client.principal, -1);
+        }
         unlogged.remove(client.id);
         diskCommits.forget(client.id);
         silences.ended(client.id);

@@ -42,6 +42,8 @@ final class Intake {
 
     private static final Failure OVER_RATE = ErrorCode.OVERLOADED.failure("the credential is at the cap on its rate");
     private static final Failure TOO_MANY_RENEWALS = ErrorCode.OVERLOADED.failure("too many renewals at once");
+    private static final Failure LOOP_BUSY =
+            ErrorCode.OVERLOADED.failure("the credential reads the change log or past tables too often");
     private static final Failure TOO_LATE = ErrorCode.TIMED_OUT.failure("its time ran out before it could run");
     /** A call that has waited this long for its turn shows that more is asked for than the cluster can do. */
     private static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -455,6 +457,9 @@ final class Intake {
             session.link().lookUp(call, asResent(call));
             call.dropDecoded();
             call.leaveRunLine();
+        } else if (call.encoded.readsThePast()
+                && !place.loopTime.hasRoom(session.link().principal(), place.clock.nowNanos())) {
+            refuse(call, LOOP_BUSY);
         } else {
             Request.Call request = call.encoded.decode(null);
             session.link().access().check(request.command());

@@ -25,6 +25,8 @@ final class LoopLink implements ClientConnection {
     private static final long REQUEST_BYTES = 320;
     /** What a name or value of a list takes once it is decoded, beside its content. */
     private static final long ITEM_BYTES = 64;
+    /** The loop's time for an answer of this size is too short to count. */
+    private static final int FREE_ANSWER_BYTES = 4 << 10;
 
     private final Session session;
     private final Worker worker;
@@ -112,8 +114,12 @@ final class LoopLink implements ClientConnection {
     }
 
     void hand(Call call, Request.Call request) {
+        int items = itemsOf(request.command());
+        if (call.encoded.readsThePast()) {
+            place.loopTime.chargeQuestion(principal(), items, place.clock.nowNanos());
+        }
         // Decoded text can take two bytes for each that was sent.
-        Runnable onTaken = charge(2L * call.encoded.bytes() + ITEM_BYTES * itemsOf(request.command()));
+        Runnable onTaken = charge(2L * call.encoded.bytes() + ITEM_BYTES * items);
         HandedCall handed = new HandedCall(request, call.binding, call.deadlineNanos, onTaken);
         place.threads.onLoop(() -> {
             if (!worker.loopRequests.onCall(this, handed)) {
@@ -154,6 +160,8 @@ final class LoopLink implements ClientConnection {
     public void send(Reply reply) {
         if (reply instanceof Reply.Welcome welcome) {
             protocolVersion = welcome.version();
+        } else if (reply instanceof Reply.Done done && done.result().length > FREE_ANSWER_BYTES) {
+            place.loopTime.chargeAnswer(principal(), done.result().length, place.clock.nowNanos());
         }
         long bytes = weigh(reply);
         Schema schema = place.schema();

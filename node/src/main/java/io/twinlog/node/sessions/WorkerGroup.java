@@ -8,6 +8,7 @@ import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
 import io.twinlog.transactions.admission.BulkLimiter;
 import io.twinlog.transactions.admission.HeapBudget;
+import io.twinlog.transactions.admission.LoopTime;
 import io.twinlog.transactions.commit.Counters;
 import io.twinlog.transactions.commit.Safepoint;
 import io.twinlog.transactions.diskrows.DiskRows;
@@ -24,6 +25,7 @@ public final class WorkerGroup {
     public final Programs programs;
     final DiskRows diskRows;
     final BulkLimiter bulkLimiter;
+    final LoopTime loopTime = new LoopTime();
     public final Counters counters;
     final SchemaFeed schemaFeed;
     final SchemaFeed plainSchemaFeed;

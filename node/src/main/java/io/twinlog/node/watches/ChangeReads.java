@@ -17,6 +17,7 @@ import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.wire.ChangePageCodec;
 import io.twinlog.transactions.admission.ClientConnection;
+import io.twinlog.transactions.admission.Places;
 import io.twinlog.transactions.state.ChangeLog;
 import io.twinlog.transactions.state.DiskState;
 import io.twinlog.transactions.state.Invalidation;
@@ -85,6 +86,7 @@ public final class ChangeReads {
     private final Supplier<MemoryState> memory;
     private final BooleanSupplier isWhole;
     private final SequencedSet<Call> waiting = new LinkedHashSet<>();
+    private final Places places = new Places(MOST_WAITING);
     private @Nullable Read reading;
     private long nextTryNanos;
     private long answeredBytes;
@@ -101,12 +103,14 @@ public final class ChangeReads {
 
     public void add(ClientConnection connection, long sequence, Command.ReadChanges command, Runnable onAnswered) {
         Call call = new Call(connection, sequence, command, onAnswered, clock.nowNanos());
+        boolean hasPlace = places.hasRoom(connection.principal(), 1);
+        places.add(connection.principal(), 1);
         waiting.add(call);
         nextTryNanos = 0;
         orRefuse(call, () -> {
             Failure.checkLimit(command.tables().size(), Limits.TABLES_PER_WATCH, "tables in a watch");
             checkFit();
-            if (waiting.size() > MOST_WAITING) {
+            if (!hasPlace) {
                 throw ErrorCode.OVERLOADED.failure("too many calls wait for this node's change log");
             }
         });
@@ -301,6 +305,7 @@ public final class ChangeReads {
 
     private void end(Call call, Reply reply) {
         waiting.remove(call);
+        places.add(call.connection.principal(), -1);
         call.onAnswered.run();
         call.connection.send(reply);
     }

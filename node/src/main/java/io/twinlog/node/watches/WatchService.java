@@ -17,6 +17,7 @@ import io.twinlog.protocol.Version;
 import io.twinlog.protocol.WatchTarget;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.transactions.admission.ClientConnection;
+import io.twinlog.transactions.admission.Places;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.OldRows;
 import io.twinlog.transactions.state.PastTables;
@@ -57,9 +58,9 @@ public final class WatchService implements AutoCloseable {
     private final CatchUp catchUp;
     private final Map<ClientConnection, Map<Long, WatchStream>> byConnection = new LinkedHashMap<>();
 
+    private final Places places = new Places(Limits.WATCHES_PER_NODE);
+    private final Places heapBytes = new Places(MOST_HEAP_BYTES);
     private Version applied = Version.ZERO;
-    private int count;
-    private long heapBytes;
     private long nextProgressNanos;
     private long nextFlushNanos = Long.MIN_VALUE;
 
@@ -78,7 +79,7 @@ public final class WatchService implements AutoCloseable {
     }
 
     public int count() {
-        return count;
+        return (int) places.taken();
     }
 
     public long historyBytes() {
@@ -104,18 +105,18 @@ public final class WatchService implements AutoCloseable {
         if (after.compareTo(applied) > 0) {
             throw ErrorCode.BAD_REQUEST.failure("version " + after + " is in the future; the latest is " + applied);
         }
-        if (count() >= Limits.WATCHES_PER_NODE) {
+        if (!places.hasRoom(connection.principal(), 1)) {
             throw ErrorCode.OVERLOADED.failure("this node serves its limit of " + Limits.WATCHES_PER_NODE + " watches");
         }
         Map<Long, WatchStream> siblings = byConnection.computeIfAbsent(connection, _ -> new LinkedHashMap<>());
         Failure.checkLimit(siblings.size() + 1L, Limits.WATCHES_PER_CONNECTION, "watches on a connection");
         cancel(connection, sequence);
         WatchStream watch = new WatchStream(connection, sequence, table, column, prefix, after.position());
-        if (heapBytes + watch.heapBytes() > MOST_HEAP_BYTES) {
+        if (!heapBytes.hasRoom(connection.principal(), watch.heapBytes())) {
             throw ErrorCode.OVERLOADED.failure("the prefixes of this node's watches are too long for it to take more");
         }
-        count++;
-        heapBytes += watch.heapBytes();
+        places.add(connection.principal(), 1);
+        heapBytes.add(connection.principal(), watch.heapBytes());
         siblings.put(sequence, watch);
         connection.send(new Reply.Done(
                 sequence,
@@ -157,8 +158,8 @@ public final class WatchService implements AutoCloseable {
         Map<Long, WatchStream> siblings = byConnection.get(connection);
         WatchStream watch = siblings == null ? null : siblings.remove(sequence);
         if (watch != null) {
-            heapBytes -= watch.heapBytes();
-            count--;
+            places.add(connection.principal(), -1);
+            heapBytes.add(connection.principal(), -watch.heapBytes());
             if (watch.cursor != null) {
                 watch.cursor.remove(watch);
             } else {
@@ -226,7 +227,7 @@ public final class WatchService implements AutoCloseable {
 
     /** Sends the batches that several watches share, if they are due. Returns the nanoseconds until it has more to do. */
     public long endPass() {
-        if (count == 0) {
+        if (count() == 0) {
             return Long.MAX_VALUE;
         }
         long now = clock.nowNanos();

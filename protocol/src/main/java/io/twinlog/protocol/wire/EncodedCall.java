@@ -142,11 +142,12 @@ public final class EncodedCall {
 
     /** Whether its command is a {@link Command.Local}. */
     public boolean isLocal() {
-        return tag == Tags.READ
-                || tag == Tags.WATCH
-                || tag == Tags.ADMIN
-                || tag == Tags.READ_PAST_TABLES
-                || tag == Tags.READ_CHANGES;
+        return tag == Tags.READ || tag == Tags.WATCH || tag == Tags.ADMIN || readsThePast();
+    }
+
+    /** Whether it reads the change log or past tables. */
+    public boolean readsThePast() {
+        return tag == Tags.READ_PAST_TABLES || tag == Tags.READ_CHANGES;
     }
 
     public boolean hasProgram() {

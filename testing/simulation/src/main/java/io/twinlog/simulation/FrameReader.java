@@ -7,6 +7,8 @@ import java.util.function.Consumer;
 
 /** Cuts a stream of bytes, which arrives in any pieces, into frames. */
 final class FrameReader {
+    private static final int KEPT_BYTES = 4 << 10;
+
     private final ByteSink buffer = new ByteSink();
     private final int limit;
     private int preamble;
@@ -31,7 +33,7 @@ final class FrameReader {
             frames.accept(in.readSlice(length));
             used = in.position();
         }
-        buffer.truncate(0);
+        buffer.clear(KEPT_BYTES);
         buffer.writeRaw(in.array(), used, in.array().length - used);
     }
 }

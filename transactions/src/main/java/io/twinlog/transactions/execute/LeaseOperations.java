@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
 public final class LeaseOperations {
     private LeaseOperations() {}
 
-    public static Operation grant(int ttlMs, String principal) {
+    /** @param takePlace throws a {@link Failure} if the credential may have no more leases */
+    public static Operation grant(int ttlMs, String principal, Consumer<String> takePlace) {
         return (workspace, _) -> {
             if (ttlMs < Limits.LEASE_MIN_TTL_MS || ttlMs > Limits.LEASE_MAX_TTL_MS) {
                 throw ErrorCode.BAD_REQUEST.failure("ttlMs is " + ttlMs + "; it must be from " + Limits.LEASE_MIN_TTL_MS
                         + " to " + Limits.LEASE_MAX_TTL_MS);
             }
-            long leases = workspace.state.tables().table(TableRef.LEASES.id()).rowCount();
-            Failure.checkLimit(leases + 1, Limits.LEASES, "leases");
+            takePlace.accept(principal);
             // A memory commit takes its position in the same step as its last run.
             put(workspace, new LeaseRow(workspace.state.position() + 1, false, ttlMs, principal));
         };

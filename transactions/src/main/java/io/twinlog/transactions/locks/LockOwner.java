@@ -33,6 +33,10 @@ public final class LockOwner {
     // The lock table guards these.
     final List<Lock> held = new ArrayList<>();
     int ranges;
+    /** Null until it has a range. */
+    @Nullable
+    OwnRanges ownRanges;
+
     long bytes;
     long searched;
     boolean committing;
@@ -115,6 +119,16 @@ public final class LockOwner {
             waiters.forEach(calls -> calls.onReleased(bystanders == 0 ? 0 : pause));
             table.countWaiters(awaitsDisk ? -waiters.size() : 0);
             waiters.clear();
+        }
+    }
+
+    void onGranted(Lock lock) {
+        held.add(lock);
+        bytes += lock.span().lockBytes();
+        if (!lock.span().isPrefix()) {
+            ranges++;
+            ownRanges = ownRanges != null ? ownRanges : new OwnRanges();
+            ownRanges.add(lock.tableId(), lock.span(), lock.exclusive());
         }
     }
 

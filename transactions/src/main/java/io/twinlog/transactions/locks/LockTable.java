@@ -137,6 +137,9 @@ public final class LockTable {
 
     private @Nullable LockOwner acquire(
             LockOwner owner, int tableId, Span span, boolean exclusive, long patienceNanos) {
+        if (owner.ownRanges != null && owner.ownRanges.cover(tableId, span, exclusive)) {
+            return null;
+        }
         LockTree node =
                 tables.computeIfAbsent(tableId, (int _) -> new LockTree()).nodeFor(span);
         try {
@@ -177,9 +180,7 @@ public final class LockTable {
         count++;
         if (blocker == null) {
             mark(added, 1);
-            owner.held.add(added);
-            owner.bytes += span.lockBytes();
-            owner.ranges += span.isPrefix() ? 0 : 1;
+            owner.onGranted(added);
         } else {
             owner.wanted = added;
             owner.aheadAtJoin = Math.max(owner.aheadAtJoin, waitersAhead);

@@ -193,9 +193,9 @@ final class LockTree {
     int findAround(Span span, boolean sharedToo, @Nullable LockOwner asker, List<Lock> found) {
         int looked = 0;
         for (LockTree above = parent; above != null; above = above.parent) {
-            looked += above.findHere(span, sharedToo, asker, found);
+            looked += above.findHere(span, false, sharedToo, asker, found);
         }
-        return looked + findHereAndBelow(span, sharedToo, asker, found);
+        return looked + findHereAndBelow(span, false, sharedToo, asker, found);
     }
 
     /** Adds the locks on a row, starting from the root, since a row has no node unless it is locked. */
@@ -217,36 +217,40 @@ final class LockTree {
         Span row = Span.prefix(Arrays.copyOf(rowKey, keyLength));
         int looked = 0;
         for (; node != null; node = node.parent) {
-            looked += node.findHere(row, true, asker, found);
+            looked += node.findHere(row, false, true, asker, found);
         }
         return looked;
     }
 
-    private int findHereAndBelow(Span span, boolean sharedToo, @Nullable LockOwner asker, List<Lock> found) {
-        int looked = findHere(span, sharedToo, asker, found);
+    private int findHereAndBelow(
+            Span span, boolean below, boolean sharedToo, @Nullable LockOwner asker, List<Lock> found) {
+        int looked = findHere(span, below, sharedToo, asker, found);
         if (children != null) {
             for (LockTree child : children.values()) {
-                looked += 1 + child.findHereAndBelow(span, sharedToo, asker, found);
+                looked += 1 + child.findHereAndBelow(span, true, sharedToo, asker, found);
             }
         }
         return looked;
     }
 
-    private int findHere(Span span, boolean sharedToo, @Nullable LockOwner asker, List<Lock> found) {
-        return findAmong(firstExclusive, span, asker, found)
-                + (sharedToo ? findAmong(firstShared, span, asker, found) : 0);
+    /** @param below whether this node is below the span's own */
+    private int findHere(Span span, boolean below, boolean sharedToo, @Nullable LockOwner asker, List<Lock> found) {
+        return findAmong(firstExclusive, span, below, asker, found)
+                + (sharedToo ? findAmong(firstShared, span, below, asker, found) : 0);
     }
 
-    private static int findAmong(@Nullable Lock first, Span span, @Nullable LockOwner asker, List<Lock> found) {
+    /** Of the asker's own locks it finds only prefixes that may cover the span, and compares none. {@link OwnRanges} has the rest. */
+    private static int findAmong(
+            @Nullable Lock first, Span span, boolean below, @Nullable LockOwner asker, List<Lock> found) {
         int looked = 0;
         for (Lock lock = first; lock != null; lock = lock.next) {
             boolean nested = span.isPrefix() && lock.span().isPrefix();
-            // The asker's own locks are bounded by its limits, and must never get it refused.
-            int compared = nested || lock.owner().equals(asker)
+            boolean own = lock.owner().equals(asker);
+            int compared = nested || own
                     ? 0
                     : Math.min(span.longestBound(), lock.span().longestBound());
             looked += 1 + compared / BYTES_PER_LOOK;
-            if (nested || lock.span().overlaps(span)) {
+            if (own ? !below && lock.span().isPrefix() : nested || lock.span().overlaps(span)) {
                 found.add(lock);
             }
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Value;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -47,7 +48,33 @@ class LockTableTest {
         assertThat(wounded).containsExactly(2L);
     }
 
-    /** Each check here compares 16 KB. The holder makes half a million of them, and a writer of 1,000 rows twice that. */
+    /** Both times are of this thread's own work, so only their ratio counts. */
+    @Test
+    void anOwnersLongRangesCostLittleMoreIfTheyHaveMuchInCommon() {
+        String common = "k".repeat(8000);
+
+        assertThat(leastNanosToLock(own -> common + own)).isLessThan(10 * leastNanosToLock(own -> own + common));
+    }
+
+    private long leastNanosToLock(IntFunction<String> text) {
+        IntFunction<byte[]> key = number -> Keys.encode(List.of(Value.of(text.apply(10_000 + number))));
+        List<LockTable.Need> needs = new ArrayList<>();
+        for (int i = 0; i < 2100; i += 3) {
+            needs.add(new LockTable.Need(TABLE, Span.range(key.apply(i), key.apply(i + 1)), false));
+            needs.add(new LockTable.Need(TABLE, Span.prefix(key.apply(i + 2)), i % 2 == 0));
+        }
+        long least = Long.MAX_VALUE;
+        for (int round = 0; round < 5; round++) {
+            LockOwner owner = owner(1);
+            long before = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            assertThat(locks.acquire(owner, needs, 0, Long.MAX_VALUE)).isNull();
+            least = Math.min(least, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - before);
+            locks.release(owner);
+        }
+        return least;
+    }
+
+    /** Each check here compares 16 KB, and a writer of 1,000 rows would make a million of them. */
     @Test
     void checksAgainstTheLongRangesOfOthersCountByTheirBytes() {
         IntFunction<byte[]> longKey = number -> Keys.encode(List.of(Value.of("k".repeat(8000) + (10_000 + number))));

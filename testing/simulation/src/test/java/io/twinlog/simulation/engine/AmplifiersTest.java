@@ -18,7 +18,9 @@ import io.twinlog.client.Terms;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.Watch;
 import io.twinlog.client.WatchEvent;
+import io.twinlog.client.internal.Holdings;
 import io.twinlog.client.port.Driver;
+import io.twinlog.ports.Access;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.HistoryPosition;
@@ -185,6 +187,45 @@ class AmplifiersTest extends EngineScenario {
             cluster.runFor(SECOND / 10);
         });
         assertThat(kept).isLessThan(status(follower()).callerBytes() + 2 * MEGABYTE);
+    }
+
+    @Test
+    void clientsThatShareTheirHoldingsKeepOneSchema() {
+        long withTwoTables = bytesOfAClient();
+        many(400, number -> counters(memoryTable("t" + number))).forEach(this::create);
+
+        assertThat(bytesOfAClient()).isLessThan(withTwoTables + 50_000);
+    }
+
+    private long bytesOfAClient() {
+        Holdings shared = Holdings.ofOneClient();
+        List<Twinlog> clients = new ArrayList<>();
+        long kept = HeapTest.keptBy(() -> {
+            for (int i = 0; i < 200; i++) {
+                clients.add(
+                        Twinlog.options(List.of(follower().seat().address())).connect(process(), shared));
+                await(increment(clients.getLast(), "a", MEMORY));
+            }
+        });
+        clients.forEach(Twinlog::close);
+        cluster.runFor(SECOND);
+        return kept / clients.size();
+    }
+
+    @Test
+    void aBurstOfQuestionsAboutManyTablesGetsOnlyItsShareOfTheLoop() {
+        List<String> names = Collections.nCopies(1024, MEMORY);
+        Command question = new Command.ReadPastTables(await(db.reads().versionAsync()), List.of(), names);
+        RawSession greedy = RawSession.onWorker(cluster, manager(), 0, Access.unchecked("greedy"));
+        RawSession modest = RawSession.onWorker(cluster, manager(), 0, Access.unchecked("modest"));
+        greedy.send(many(300, _ -> greedy.call(1000, question)));
+        cluster.runFor(SECOND / 1000);
+
+        assertThat(modest.ask(modest.call(1000, question))).isInstanceOf(Reply.Done.class);
+        cluster.runFor(SECOND);
+        assertThat(greedy.all(Reply.Done.class).size()).isBetween(1, 50);
+        assertThat(greedy.all(Reply.Failed.class)).allMatch(failed -> failed.code() == ErrorCode.OVERLOADED);
+        assertThat(greedy.ask(greedy.call(1000, question))).isInstanceOf(Reply.Done.class);
     }
 
     @Test
