@@ -41,6 +41,7 @@ final class ArtemisSide {
 
     private final ActiveMQServer server;
     private final SessionLimits limits;
+    private final WholeFilters filters;
     private final ChannelHandlerContext context;
     private final ChannelHandlerContext lifeCycle;
     private final MQTTProtocolHandler handler;
@@ -50,7 +51,13 @@ final class ArtemisSide {
     private volatile boolean hasConnect;
 
     @SuppressWarnings("unchecked")
-    ArtemisSide(ActiveMQServer server, SessionLimits limits, MQTTConnection connection, ChannelHandlerContext context) {
+    ArtemisSide(
+            ActiveMQServer server,
+            SessionLimits limits,
+            MQTTConnection connection,
+            ChannelHandlerContext context,
+            WholeFilters filters) {
+        this.filters = filters;
         this.server = server;
         this.limits = limits;
         this.connection = connection;
@@ -168,7 +175,7 @@ final class ArtemisSide {
         if (isDestroyed(connection)) {
             ReferenceCountUtil.release(packet);
         } else {
-            handler.channelRead(context, packet);
+            handler.channelRead(context, filters.screen(packet));
         }
     }
 

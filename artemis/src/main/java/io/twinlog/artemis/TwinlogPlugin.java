@@ -147,7 +147,11 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             // No client may get past unchecked.
             connection.getTransportConnection().close();
         } else {
-            ArtemisSide side = new ArtemisSide(server, Objects.requireNonNull(limits), mqtt, artemis);
+            WholeFilters filters = new WholeFilters(filter -> open.connectionLogins
+                    .loginOf(mqtt, null)
+                    .filter(login -> login.rights().maySubscribe(filter))
+                    .isPresent());
+            ArtemisSide side = new ArtemisSide(server, Objects.requireNonNull(limits), mqtt, artemis, filters);
             HeldPackets held = new HeldPackets(artemis.channel(), open.backlogs, side.mostPacketBytes());
             Turnstile turnstile = new Turnstile(open, side, open.ids, held, open.intake.newTicket());
             artemis.pipeline().replace(MqttDecoder.class, "twinlog", turnstile);

@@ -13,14 +13,17 @@ import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.twinlog.artemis.Fleet.Artemis;
 import io.twinlog.broker.Policies.TopicList;
+import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.Scanner;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.jms.Connection;
 import javax.jms.ConnectionFactory;
@@ -247,6 +250,54 @@ class ProtocolRulesTest {
             assertThat(consumer.receive()).isNotNull();
         }
         replies.delete();
+    }
+
+    @Test
+    void aDeniedTopicWithTwoColonsDoesNotComeWithItsFirstPart() throws Exception {
+        fleet.addRule("viewer", Set.of(TopicList.DENY_SUBSCRIBE), "nodes/+/key");
+        fleet.addUser("viewer", "#");
+        make("17.key", "nodes.fd00", RoutingType.MULTICAST);
+        BareClient viewer = fleet.device(broker, "17", "viewer");
+        BareClient gateway = fleet.device(broker, "gateway", "office");
+        ClientSession consumer = fleet.session(broker, "viewer");
+        consumer.start();
+
+        assertThat(viewer.subscribe("nodes/fd00::17/key")).isFalse();
+        assertThat(gateway.publish("nodes/fd00::17/key", "secret")).isTrue();
+        assertThat(gateway.publish("nodes/fd00", "open")).isTrue();
+        assertThat(consumer.createConsumer("17.key").receive().getAddress()).isEqualTo("nodes.fd00");
+    }
+
+    /** Artemis gives a filter with two colons the messages of its first part, so that must be allowed too. */
+    @Test
+    void theBrokerJudgesGeneratedTopicsAsTheRulesDo() throws Exception {
+        List<String> words = List.of("a", "b", "a.b", "a::b", "a:b", "*", "a*", "a\\b", "$a", "é", "a b", "", ".");
+        Random random = new Random(7);
+        for (int round = 0; round < 12; round++) {
+            String user = "gen" + round + words.get(random.nextInt(words.size()));
+            fleet.addRule(
+                    user,
+                    Set.of(TopicList.DENY_SUBSCRIBE, TopicList.DENY_PUBLISH),
+                    "+/" + words.get(round) + "/#",
+                    "+/+/b");
+            fleet.addUser(user, "%u/#", "a/+/+");
+            Rights rights = fleet.policies.rightsOf(fleet.db, user, "gen").orElseThrow();
+            for (int i = 0; i < 25; i++) {
+                String topic = (random.nextBoolean() ? user : "a")
+                        + random.ints(1 + random.nextInt(2), 0, words.size())
+                                .mapToObj(word -> "/" + words.get(word))
+                                .collect(Collectors.joining());
+                String first = topic.split("::", -1)[0];
+                try (BareClient device = fleet.device(broker, "gen" + round + "-" + i, user)) {
+                    assertThat(device.subscribe(topic))
+                            .as("%s subscribes to %s", user, topic)
+                            .isEqualTo(rights.maySubscribe(topic) && rights.maySubscribe(first));
+                    assertThat(device.publish(topic, "m"))
+                            .as("%s publishes to %s", user, topic)
+                            .isEqualTo(rights.mayPublish(topic) && first.equals(topic));
+                }
+            }
+        }
     }
 
     private static void assertOnlyOwn(OnTopic action) throws Exception {

@@ -12,16 +12,19 @@ public final class BrokerTables {
 
     private BrokerTables() {}
 
-    /** It needs the right {@code admin} only if something is missing. */
+    /** It needs the right {@code admin} only if something is missing. It replaces dropped policies with none. */
     public static CompletableFuture<?> create(Twinlog db, String tables) {
-        return createBesideTheRegistry(db, tables)
+        return new Policies(tables, warning -> {})
+                .createEmpty(db)
+                .thenCompose(made -> createBesideTheRegistry(db, tables))
                 .thenCompose(made -> new Devices(db, tables).registry("").createTablesAsync())
                 .thenCompose(made -> Queues.createTables(db, tables));
     }
 
     static CompletableFuture<?> createBesideTheRegistry(Twinlog db, String tables) {
-        return createOwn(db, tables)
-                .thenCompose(made -> new Policies(tables, warning -> {}).create(db))
+        return new Policies(tables, warning -> {})
+                .create(db)
+                .thenCompose(made -> createOwn(db, tables))
                 .thenCompose(made -> new Users(tables, warning -> {}).create(db));
     }
 

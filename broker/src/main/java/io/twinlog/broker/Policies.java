@@ -83,7 +83,32 @@ public final class Policies {
         return table;
     }
 
+    /**
+     * Makes the table for the first time. It fails if that was dropped, since an empty one allows everything. The brokers' own
+     * tables show that it has existed, because they are made after it.
+     */
     public CompletableFuture<?> create(Twinlog db) {
+        return db.tables().schemaAsync().thenCompose(schema -> {
+            if (schema.find(table).isPresent()) {
+                return createEmpty(db).thenApply(same -> true);
+            } else if (Stream.of(Kicks.definition(tables), Secrets.definition(tables))
+                    .anyMatch(later -> schema.find(later.name()).isPresent())) {
+                return CompletableFuture.failedFuture(TwinlogException.of(
+                        ErrorCode.NO_SUCH_TABLE,
+                        table
+                                + " was dropped. Restore it, or allow every topic to everybody with: twinlog brokers init --tables "
+                                + tables));
+            }
+            return createEmpty(db)
+                    .thenCompose(made -> BrokerTables.createOwn(db, tables)
+                            .thenApply(all -> true)
+                            .exceptionallyCompose(error -> Rows.is(error, ErrorCode.FORBIDDEN)
+                                    ? CompletableFuture.completedFuture(true)
+                                    : CompletableFuture.failedFuture(error)));
+        });
+    }
+
+    CompletableFuture<?> createEmpty(Twinlog db) {
         TableBuilder builder = diskTable(table).key("subject", STRING);
         for (TopicList list : TopicList.values()) {
             builder = builder.column(list.column, STRING);
