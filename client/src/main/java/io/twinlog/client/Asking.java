@@ -24,6 +24,11 @@ final class Asking {
         return new Twinlog(calls.withTimeout(Duration.ofNanos(Math.max(nanosLeft(), 1 + calls.timeoutNanos() / 4))));
     }
 
+    /** For a call that comes before the request has run, and so gets no more than the time that is left. */
+    Twinlog inTime() {
+        return new Twinlog(calls.withTimeout(Duration.ofNanos(Math.max(1, nanosLeft()))));
+    }
+
     Twinlog inAnyEpoch() {
         return onItsTerms().inEpoch(0);
     }

@@ -8,6 +8,7 @@ import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.wire.Wire;
 import java.util.List;
 import java.util.Optional;
@@ -46,21 +47,25 @@ public final class KeyedCall {
         }
         Asking asking = new Asking(calls);
         Arguments kept = arguments.copy();
-        return RequestRecord.tableFor(asking.inAnyEpoch(), program.program())
-                .thenCompose(table -> new Run(asking, program, kept, table, true).start());
+        return RequestRecord.tableFor(asking, program.program())
+                .thenCompose(table -> new Run(asking, program, kept, table, 0).start());
     }
 
     /**
      * For a request that cannot be made into a program now: its first answer, or the error if it has none. The error has the
-     * epoch of the look-up, since a reset may have erased an earlier answer.
+     * epoch of the look-up, since a reset may have erased an earlier answer. A final one is remembered on disk, since the request
+     * may be one that writes there.
      */
     public CompletableFuture<Result> recallAsync(Failure otherwise) {
-        return recall(
-                new Asking(calls),
-                RequestRecord.IN_MEMORY,
-                null,
-                () -> CompletableFuture.failedFuture(TwinlogException.of(
-                        new Reply.Failed(0, calls.core().epoch(), otherwise.code(), otherwise.getMessage()))));
+        Asking asking = new Asking(calls);
+        Supplier<TwinlogException> error = () -> TwinlogException.of(
+                new Reply.Failed(0, calls.core().epoch(), otherwise.code(), otherwise.getMessage()));
+        Supplier<CompletableFuture<Result>> refusal = () -> CompletableFuture.failedFuture(error.get());
+        if (!Asking.isFinal(error.get())) {
+            return recall(asking, RequestRecord.ON_DISK, null, refusal);
+        }
+        return RequestRecord.tableFor(asking, new Program(List.of()))
+                .thenCompose(made -> recall(asking, RequestRecord.ON_DISK, record.refusal(error.get()), refusal));
     }
 
     /**
@@ -85,18 +90,22 @@ public final class KeyedCall {
         private final Prepared program;
         private final Arguments arguments;
         private final String table;
-        private final boolean isFirst;
+        private final int earlierTries;
+        private final RequestRecord kept;
 
-        Run(Asking asking, Prepared program, Arguments arguments, String table, boolean isFirst) {
+        Run(Asking asking, Prepared program, Arguments arguments, String table, int earlierTries) {
             this.asking = asking;
             this.program = program;
             this.arguments = arguments;
             this.table = table;
-            this.isFirst = isFirst;
+            this.earlierTries = earlierTries;
+            this.kept = earlierTries == 0
+                    ? record
+                    : record.unmistakable(calls.driver().randomLong());
         }
 
         CompletableFuture<Result> start() {
-            return record.runKeeping(asking.onItsTerms(), program, arguments, table)
+            return kept.runKeeping(asking.inTime(), program, arguments, table)
                     .thenCompose(result -> noteVersion(
                             asking,
                             record,
@@ -108,7 +117,7 @@ public final class KeyedCall {
 
         private boolean maySpill(Throwable thrown) {
             return is(thrown, ErrorCode.MEMORY_FULL)
-                    && isFirst
+                    && earlierTries == 0
                     && table.equals(RequestRecord.IN_MEMORY)
                     && KeyedRequests.onlyDeletes(program.program());
         }
@@ -132,14 +141,16 @@ public final class KeyedCall {
                     || !Asking.isRefusedForGood(error)
                     || error.code() == ErrorCode.UNAUTHENTICATED) {
                 return CompletableFuture.failedFuture(thrown);
-            } else if (isFirst && RequestRecord.saysThatItExists(error)) {
-                // If there is no record, it has just expired, or those words were the program's own.
-                return recall(asking, table, null, () -> again(table));
+            } else if (kept.saysThatItExists(error)) {
+                // If there is no record, it has just expired or been erased, or the program itself used those words.
+                return recall(asking, table, null, this::againInAWhile);
             } else if (error.code() == ErrorCode.WRONG_TYPE) {
                 return recall(asking, table, null, () -> againIfMisplaced(error));
             }
             Columns remembered = Asking.isFinal(error) ? record.refusal(error, program.program()) : null;
-            return recall(asking, table, remembered, () -> CompletableFuture.failedFuture(error));
+            // The missing table may be made on disk.
+            String place = error.code() == ErrorCode.NO_SUCH_TABLE ? RequestRecord.ON_DISK : table;
+            return recall(asking, place, remembered, () -> CompletableFuture.failedFuture(error));
         }
 
         private CompletableFuture<Result> againIfMisplaced(TwinlogException error) {
@@ -150,8 +161,15 @@ public final class KeyedCall {
                     .thenCompose(right -> right.equals(table) ? CompletableFuture.failedFuture(error) : again(right));
         }
 
+        private CompletableFuture<Result> againInAWhile() {
+            return earlierTries == 0
+                    ? again(table)
+                    : calls.after(Math.min(asking.nanosLeft(), calls.timing().backoff(earlierTries)))
+                            .thenCompose(due -> again(table));
+        }
+
         private CompletableFuture<Result> again(String inTable) {
-            return new Run(asking, program, arguments, inTable, false).start();
+            return new Run(asking, program, arguments, inTable, earlierTries + 1).start();
         }
     }
 

@@ -39,8 +39,8 @@ final class KeyedWork {
     }
 
     CompletableFuture<String> start() {
-        return RequestRecord.tableFor(asking.inAnyEpoch(), new Program(List.of()))
-                .thenCompose(ready -> record.find(asking.inAnyEpoch(), ON_DISK, null))
+        return RequestRecord.tableFor(asking, new Program(List.of()))
+                .thenCompose(ready -> record.find(asking.inTime().inEpoch(0), ON_DISK, null))
                 .thenCompose(found -> byTheDeadline(found.isPresent() ? goOn(found) : take()));
     }
 

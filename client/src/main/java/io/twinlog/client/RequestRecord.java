@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,6 +66,9 @@ final class RequestRecord {
     /** It is written under the first, and looked for under all. */
     private final List<String> spellings;
 
+    /** The reason with which its program aborts if the key has been used. */
+    private final String usedReason;
+
     RequestRecord(Calls calls, String key, byte[] request) {
         if (key.isEmpty() || key.length() > Limits.REQUEST_KEY_LENGTH) {
             throw TwinlogException.of(
@@ -74,6 +78,7 @@ final class RequestRecord {
         this.catalog = calls.client().catalog;
         this.key = key;
         this.spellings = List.of(key);
+        this.usedReason = EXISTS;
         try {
             this.digest = MessageDigest.getInstance("SHA-256").digest(request);
         } catch (NoSuchAlgorithmException impossible) {
@@ -81,7 +86,8 @@ final class RequestRecord {
         }
     }
 
-    private RequestRecord(RequestRecord same, List<String> spellings) {
+    private RequestRecord(RequestRecord same, List<String> spellings, String usedReason) {
+        this.usedReason = usedReason;
         this.catalog = same.catalog;
         this.key = same.key;
         this.digest = same.digest;
@@ -89,7 +95,12 @@ final class RequestRecord {
     }
 
     RequestRecord spelled(List<String> others) {
-        return new RequestRecord(this, others);
+        return new RequestRecord(this, others, usedReason);
+    }
+
+    /** The same record, whose abort no program's own can be taken for. Its program cannot be reused. */
+    RequestRecord unmistakable(long random) {
+        return new RequestRecord(this, spellings, EXISTS + " " + Long.toHexString(random));
     }
 
     /** The record under the spelling that it was found with. */
@@ -102,16 +113,17 @@ final class RequestRecord {
     }
 
     /** Creates the tables if it must, and yields the one for a program's record. The node checks that choice. */
-    static CompletableFuture<String> tableFor(Twinlog db, Program program) {
-        Schema known = db.tables().lastKnownSchema();
+    static CompletableFuture<String> tableFor(Asking asking, Program program) {
+        Supplier<Tables> inTime = () -> asking.inTime().inEpoch(0).tables();
+        Schema known = inTime.get().lastKnownSchema();
         CompletableFuture<Schema> schema =
                 has(known, KeyedRequests.writtenBy(program)) && has(known, List.of(IN_MEMORY, ON_DISK))
                         ? CompletableFuture.completedFuture(known)
-                        : db.tables()
+                        : inTime.get()
                                 .createAsync(KeyedRequests.IN_MEMORY)
-                                .thenCompose(created -> db.tables().createAsync(KeyedRequests.ON_DISK))
+                                .thenCompose(created -> inTime.get().createAsync(KeyedRequests.ON_DISK))
                                 .exceptionally(RequestRecord::notApplied)
-                                .thenCompose(created -> db.tables().schemaAsync());
+                                .thenCompose(created -> inTime.get().schemaAsync());
         return schema.thenApply(tables -> KeyedRequests.tableFor(program, tables));
     }
 
@@ -134,11 +146,12 @@ final class RequestRecord {
             List<Expression> keys = IntStream.rangeClosed(1, spellings.size())
                     .mapToObj(spelling -> Terms.arg(count + spelling))
                     .toList();
-            Steps steps = keeping(program.program(), table, keys, Terms.arg(count), false);
+            Steps steps = keeping(program.program(), table, keys, Terms.arg(count), false, EXISTS);
             program.keeping = new Keeping(table, count, keys.size(), steps.prepare());
         }
         Keeping ready = program.keeping;
         if (ready != null
+                && usedReason.equals(EXISTS)
                 && ready.table.equals(table)
                 && ready.arguments == count
                 && ready.spellings == spellings.size()) {
@@ -161,7 +174,7 @@ final class RequestRecord {
     private Prepared keepingOnce(Prepared program, String table, byte[] filedDigest) {
         List<Expression> keys = spellings.stream().map(Terms::value).toList();
         Expression filed = Terms.value(Value.of(filedDigest));
-        Steps steps = keeping(program.program(), table, keys, filed, filedDigest.length > DIGEST_BYTES);
+        Steps steps = keeping(program.program(), table, keys, filed, filedDigest.length > DIGEST_BYTES, usedReason);
         return Prepared.once(steps.toProgram()).assumingAs(program);
     }
 
@@ -181,7 +194,12 @@ final class RequestRecord {
     }
 
     private static Steps keeping(
-            Program program, String table, List<Expression> keys, Expression digest, boolean spilled) {
+            Program program,
+            String table,
+            List<Expression> keys,
+            Expression digest,
+            boolean spilled,
+            String usedReason) {
         Steps steps = Steps.after(program);
         List<Condition> used = new ArrayList<>();
         for (Expression key : keys) {
@@ -195,7 +213,7 @@ final class RequestRecord {
         Columns row = idOf(keys.get(0)).and("digest", digest).and("results", Expression.Context.RESULTS);
         used.add(expiring(spilled ? steps.upsert(table, row) : steps.put(table, row))
                 .found());
-        steps.when(new Condition.Any(used), () -> steps.abort(EXISTS));
+        steps.when(new Condition.Any(used), () -> steps.abort(usedReason));
         return steps;
     }
 
@@ -203,8 +221,8 @@ final class RequestRecord {
         return with("key", key).and(KeyedRequests.CALLER, Expression.Context.CALLER);
     }
 
-    static boolean saysThatItExists(TwinlogException error) {
-        return error.code() == ErrorCode.ABORTED && error.detail().equals(EXISTS);
+    boolean saysThatItExists(TwinlogException error) {
+        return error.code() == ErrorCode.ABORTED && error.detail().equals(usedReason);
     }
 
     private static RowStep expiring(RowStep write) {

@@ -27,6 +27,7 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.program.Expression;
 import io.twinlog.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -489,5 +490,68 @@ class KeyedCallTest extends EngineScenario {
         cluster.awaitReady(cluster.nodes());
 
         assertSame(await(claim(db, DISK, 2)), first);
+    }
+
+    @Test
+    void aCopyRunsAgainAsOftenAsTheRecordThatStoppedItGoes() {
+        Twinlog slow = cluster.connect();
+        await(claim(slow, MEMORY, 1));
+        cluster.runFor(SECOND);
+        var process = cluster.clients().getLast();
+        AtomicInteger sends = new AtomicInteger();
+        CompletableFuture<Result> copy = claim(
+                slow.onlyWhile(() -> {
+                    process.openSockets().forEach(socket -> socket.otherEnd().stall(50 * MILLISECOND));
+                    return sends.incrementAndGet() > 0;
+                }),
+                MEMORY,
+                1);
+        for (int send = 1; send <= 3; send++) {
+            int awaited = send;
+            cluster.await("the next send", () -> sends.get() == awaited);
+            cluster.runFor(10 * MILLISECOND);
+            if (send == 2) {
+                await(claim(db, MEMORY, 1));
+            } else {
+                run(steps -> steps.delete(
+                        KeyedRequests.IN_MEMORY.name(),
+                        with("key", "claim-1").and(KeyedRequests.CALLER, Expression.Context.CALLER)));
+            }
+        }
+
+        assertSame(await(copy), await(claim(db, MEMORY, 1)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefusalForAMissingTableIsTheAnswerForGood(boolean wasAProgram) {
+        assertFails(
+                wasAProgram
+                        ? claim(db, "late", 1)
+                        : db.keyed("claim-1", REQUEST).recallAsync(ErrorCode.NO_SUCH_TABLE.failure("no table late")),
+                ErrorCode.NO_SUCH_TABLE);
+        create(counters(diskTable("late")));
+        reset();
+
+        assertFails(claim(db, "late", 1), ErrorCode.NO_SUCH_TABLE);
+        assertThat(count("late", "id")).isZero();
+    }
+
+    @Test
+    void theFirstKeyedCallEndsByItsDeadlineThoughItsTablesAreSlowToMake() {
+        hangFlushes(800 * MILLISECOND);
+        CompletableFuture<Result> first = claim(db.withTimeout(Duration.ofSeconds(1)), MEMORY, 1);
+        assertThat(cluster.world()
+                        .runUntil(
+                                () -> db.tables()
+                                        .lastKnownSchema()
+                                        .find(KeyedRequests.IN_MEMORY.name())
+                                        .isPresent(),
+                                SECOND))
+                .isTrue();
+        hangFlushes(FOR_EVER);
+        cluster.runFor(400 * MILLISECOND);
+
+        assertThat(first).isCompletedExceptionally();
     }
 }
