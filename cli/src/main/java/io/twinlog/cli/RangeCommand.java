@@ -21,6 +21,10 @@ import picocli.CommandLine.Parameters;
 abstract class RangeCommand extends ClientCommand {
     private static final String COLUMN = "COLUMN=VALUE";
     private static final Pattern TEST = Pattern.compile("([^=!<>^ ]+)([!<>^]?=|[<>])(.*)", Pattern.DOTALL);
+
+    /** Operators of other languages, which would pass for one of these and the start of a value. */
+    private static final Pattern FOREIGN_OPERATOR = Pattern.compile("[!<>^]?==|=[<>~!^]|[<>]{2}|<=>");
+
     private static final Map<String, Relation> RELATIONS = Map.of(
             "=",
             Relation.EQ,
@@ -89,6 +93,11 @@ abstract class RangeCommand extends ClientCommand {
         if (!parts.matches()) {
             throw ErrorCode.BAD_REQUEST.failure(
                     "expected a test such as 'since>=17', with no spaces, but found " + Failure.quote(test));
+        }
+        Matcher foreign = FOREIGN_OPERATOR.matcher(test.substring(parts.start(2)));
+        if (foreign.lookingAt()) {
+            throw ErrorCode.BAD_REQUEST.failure("a test takes =, !=, <, <=, >, >= or ^=, not " + foreign.group()
+                    + ". For a value that begins with such a sign, give a JSON object");
         }
         return scan.where(
                 Objects.requireNonNull(RELATIONS.get(parts.group(2))),

@@ -398,6 +398,10 @@ class ClientCommandsTest {
         for (String test : List.of("owner^=x=", "{\"owner\":null}", "n<3", "n>2 --where n!=5")) {
             assertThat(twinlog("count asked --where " + test).ok()).as(test).isEqualTo("1\n");
         }
+        for (String operator : List.of("==", "<>", "!==", "=>", "=<", "=~", "<=>", ">>")) {
+            assertThat(twinlog("count asked --where owner" + operator + "x").failed(2))
+                    .contains("not " + operator);
+        }
         assertThat(twinlog("scan asked --where n").failed(2)).contains("expected a test");
         assertThat(twinlog("scan asked --where n=x").failed(2)).contains("int64");
         twinlog("table drop asked").ok();
