@@ -10,4 +10,4 @@
 
 **Test.** `BudgetTest.aResentWriteLearnsItsOutcomeThoughTheNextLockManagerHasNoRoomForItsProgram`.
 
-**Cost.** After a reset such a call, if it never committed, is told `erased` even if it writes to disk, since the node cannot see that.
+**Later.** After a reset such a call was [told `erased`](resent-writes-are-refused-before-their-look-up.md) even if it wrote to disk.

@@ -59,6 +59,9 @@ public abstract class Call extends Flight {
     /** Whether it was last sent only to learn its outcome, since its caller no longer wants it to run. */
     boolean isOnlyAskedAbout;
 
+    /** Whether it was last sent with the id of a prepared program. */
+    private boolean sentPrepared;
+
     Reply.@Nullable Failed lastRefusal;
     /**
      * Its place in the queue for the lock manager, where the lowest goes first. It is zero until the call has joined.
@@ -173,11 +176,17 @@ public abstract class Call extends Flight {
         to.call(sequence, runBy, epoch, firstSent, commandFor(to));
     }
 
+    /** Whether the node has since said that it had no room for the program that this call named. */
+    final boolean lackedItsProgramOn(Connection to) {
+        return sentPrepared && statement != null && to.prepare(statement).inline() != null;
+    }
+
     private Command commandFor(Connection to) {
         if (statement == null || !statement.reused()) {
             return command;
         }
         Command.ProgramRef program = to.prepare(statement);
+        sentPrepared = program.inline() == null;
         if (command instanceof Command.Run run) {
             return new Command.Run(program, run.arguments());
         } else if (command instanceof Command.Read read) {

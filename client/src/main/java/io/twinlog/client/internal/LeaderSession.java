@@ -166,12 +166,7 @@ final class LeaderSession {
         List<Call> harmless = takeInFlight(call -> !call.hasEffect);
         bytesSentAgain = bytesInFlight;
         sentAgainThrough = lastSequence;
-        inFlight.matching(call -> true).forEach(call -> {
-            call.resent = true;
-            call.isOnlyAskedAbout = !call.wanted.getAsBoolean();
-            // A call with no time left cannot run, but is still answered from its record.
-            call.sendOn(manager, call.isOnlyAskedAbout ? timing.recent() : call.runBy());
-        });
+        inFlight.matching(call -> true).forEach(call -> askAbout(call, manager));
         for (Call call : harmless) {
             call.firstSent = null;
             if (call.command instanceof Command.Part) {
@@ -247,7 +242,10 @@ final class LeaderSession {
         } else if (call != null) {
             noteFlight(call, false);
         }
-        if (call != null) {
+        Connection manager = locator.manager();
+        if (call != null && failed.code() == ErrorCode.ERASED && manager != null && call.lackedItsProgramOn(manager)) {
+            askAgainWhole(call, manager);
+        } else if (call != null) {
             call.firstSent = null;
             if (failed.code() == ErrorCode.ERASED && call.commitsOnlyOnDisk(catalog.newest())) {
                 unsent.add(call);
@@ -258,6 +256,22 @@ final class LeaderSession {
             }
             afterAnswer();
         }
+    }
+
+    /** It has no record, so a new number hides nothing. Only its program shows whether it could have committed without one. */
+    private void askAgainWhole(Call call, Connection manager) {
+        call.sequence = sequences.getAsLong();
+        lastSequence = call.sequence;
+        askAbout(call, manager);
+        inFlight.add(call);
+        bytesInFlight += call.bytes;
+    }
+
+    private void askAbout(Call call, Connection manager) {
+        call.resent = true;
+        call.isOnlyAskedAbout = !call.wanted.getAsBoolean();
+        // A call with no time left cannot run, but is still answered from its record.
+        call.sendOn(manager, call.isOnlyAskedAbout ? timing.recent() : call.runBy());
     }
 
     /** A call that a later one has overtaken waited for a lock or a disk, as the next need not. */

@@ -234,7 +234,7 @@ final class ParkedCalls {
 
     /** Each of these three returns true if it is the call's turn. Otherwise the call waits for that, or has been refused. */
     boolean mayRunLarge(Call call) {
-        if (call.runPass != null) {
+        if (call.runPass != null || (call.mayHaveRun && call.encoded.bytes() <= Call.SMALL_BYTES)) {
             return true;
         }
         Ticket ticket = new Ticket(call, "its turn to run");
@@ -284,7 +284,8 @@ final class ParkedCalls {
         parked.put(call, ticket);
         if (pass.isOut()) {
             wake(ticket);
-        } else if (!call.chargeForWaiting(true)) {
+        } else if (!call.chargeForWaiting(true) && !call.mayHaveRun) {
+            // One that may have run is large, and stays in its frame, which is paid for.
             end(ticket, NO_ROOM);
         }
         return false;

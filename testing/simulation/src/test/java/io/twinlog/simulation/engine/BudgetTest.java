@@ -1,5 +1,7 @@
 package io.twinlog.simulation.engine;
 
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.Terms.arg;
 import static io.twinlog.client.Terms.value;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
@@ -8,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Result;
 import io.twinlog.client.Steps;
+import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
@@ -274,5 +277,44 @@ class BudgetTest extends EngineScenario {
         await(call);
 
         assertThat(count(table, "a")).isOne();
+    }
+
+    @Test
+    void largeResentWritesLearnTheirOutcomesThoughTheyFindNoRoomToWait() {
+        List<Twinlog> loaders = many(64, _ -> cluster.connect().withTimeout(Duration.ofMinutes(2)));
+        loaders.forEach(loader -> await(allOf(many(100, _ -> increment(loader, "a", MEMORY)))));
+        var put = steps(steps -> steps.put(DISK, with("id", arg(0))).quiet()).prepare();
+        cluster.clients().forEach(client -> client.openSockets().forEach(socket -> socket.stall(FOR_EVER)));
+        var batches = many(
+                1000,
+                number -> loaders.get(number % 64)
+                        .runAsync(put, new Arguments().add(numbered(number)).add(new byte[66_000 + number])));
+        cluster.runFor(100 * MILLISECOND);
+        reset();
+
+        assertThat(batches).allSatisfy(batch -> assertThat(await(batch).epoch()).isPositive());
+    }
+
+    @Test
+    void aResentDiskWriteIsNotErasedForLackOfRoomForItsProgram() {
+        Twinlog writer = cluster.connect().withTimeout(Duration.ofMinutes(1));
+        var process = cluster.clients().getLast();
+        await(increment(writer, "a", DISK));
+        cluster.nodes()
+                .forEach(node ->
+                        cluster.network().cutOneWay(node.host(), process.task().host()));
+        cluster.nodes()
+                .forEach(node -> cluster.network().cutOneWay(process.task().host(), node.host()));
+        var put = writer.runAsync(
+                steps(steps -> steps.put("fresh", row("a", 7).and("data", new byte[5_000])))
+                        .prepare(),
+                Arguments.none());
+        create(counters(TableBuilder.diskTable("fresh")));
+        reset();
+        fillProgramsOf(manager());
+        cluster.network().heal();
+
+        await(put);
+        assertThat(count("fresh", "a")).isEqualTo(7);
     }
 }
