@@ -12,7 +12,7 @@ and comes with any copy of the tables. A commit that only a later lock manager p
 
 - **Keys are segment, table, version.** A cut is one deleted range. A watch reads no other table's rows, and a dropped table's changes can go at once, which keeps the promise that its rows leave `tables/`.
   They wait only for a continuous backup that has reported to the cluster, since the moment before a mistaken drop is the one that people want back.
-- **The lock manager decides the cuts**, in a command of the disk log. By time it cuts one segment at a look, so a wall clock that jumps does not empty the log.
+- **The lock manager decides the cuts**, in a command of the disk log. It ages segments on steady clocks, so [no wall clock](bugs/a-wrong-clock-cuts-the-change-log.md) empties the log.
 - **A checksum is chained through the commits.** It finds damage in a backup's files, a full backup of another history, and a cluster whose disks went back. Mixed into the restored header, it keeps seats at different points from founding one cluster.
 - **The log lists its epochs**, each with its id, its last disk index and the position up to which its order is sure. So a watch learns that [the disks went back](bugs/a-watch-misses-that-the-disks-went-back.md), and no read [stops short of a moved commit](bugs/a-backup-passes-a-moved-commit.md).
 - **One stateless call reads it**, `ReadChanges`. A backup and a watch of several tables poll it. A watch of one table keeps its quick path through the memory log, and `GapFiller` in the client replaces a gap with the changes that it stood for.

@@ -17,16 +17,20 @@ public final class ChangeLogKeeper {
     /** A segment is closed at this share of the time or of the bytes. */
     private static final int SEGMENTS = 16;
 
-    private static final long FIRST_LOOK_NANOS = TimeUnit.MINUTES.toNanos(1);
+    /** The log's time is stored at each look, so a failover sets it back by no more than this. */
+    private static final long LONGEST_LOOK_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private final EngineContext context;
     private final long registration;
     private final Settler settler;
     private final ChangeRetention retention;
-    /** Each look at the wall clock cuts one segment at most, so a clock that jumps does not empty the log. */
     private final long lookPeriodNanos;
 
     private long nextLookNanos;
+
+    /** How far the log's time is ahead of this node's steady clock. */
+    private long leadMillis;
+
     private long proposedIndex;
     private boolean hasNamedHistory;
     private Version invalidatedAt = Version.ZERO;
@@ -37,8 +41,9 @@ public final class ChangeLogKeeper {
         this.registration = registration;
         this.settler = settler;
         retention = context.settings().changeRetention();
-        lookPeriodNanos = retention.time().toNanos() / (2 * SEGMENTS);
-        nextLookNanos = context.clock().nowNanos() + Math.min(lookPeriodNanos, FIRST_LOOK_NANOS);
+        lookPeriodNanos = Math.min(retention.time().toNanos() / (2 * SEGMENTS), LONGEST_LOOK_PERIOD_NANOS);
+        nextLookNanos = context.clock().nowNanos() + lookPeriodNanos;
+        leadMillis = (log().hasBegun() ? log().tendedMillis() : context.clock().wallMillis()) - steadyMillis();
         hasNamedHistory = log().epochs().endOf(history().epoch()).history().equals(history());
         readInvalidation();
     }
@@ -84,12 +89,16 @@ public final class ChangeLogKeeper {
         long openBytes = log().bytesFrom(segments.getLast());
         boolean opens = openBytes > retention.bytes() / SEGMENTS
                 || (byTime && openBytes > 0 && ageMillis(segments.getLast()) >= millis / SEGMENTS);
-        int kept = byTime && segments.size() > 1 && ageMillis(segments.get(1)) >= millis ? 1 : 0;
+        int kept = byTime ? segments.size() - 1 : 0;
+        while (kept > 0 && ageMillis(segments.get(kept)) < millis) {
+            kept--;
+        }
         while (kept + 1 < segments.size() && log().bytesFrom(segments.get(kept + 1)) >= retention.bytes()) {
             kept++;
         }
         if (opens
                 || kept > 0
+                || (byTime && log().bytesFrom(segments.getFirst()) > 0)
                 || !hasNamedHistory
                 || invalidatedAt.compareTo(log().trustedAfter()) > 0
                 || !reported.equals(BackupProgress.NONE)) {
@@ -100,15 +109,26 @@ public final class ChangeLogKeeper {
         }
     }
 
-    /** A segment that a fast clock has dated must not stay until that date. */
     private long ageMillis(Segment segment) {
-        return Math.abs(context.clock().wallMillis() - segment.openedMillis());
+        return nowMillis() - segment.openedMillis();
+    }
+
+    /** Below level 6 the next lock manager may be one that compares the segments' dates with its wall clock. */
+    private long nowMillis() {
+        if (context.logs().featureLevel() < FeatureLevel.RELEASE_0_7) {
+            leadMillis = context.clock().wallMillis() - steadyMillis();
+        }
+        return leadMillis + steadyMillis();
+    }
+
+    private long steadyMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(context.clock().nowNanos());
     }
 
     private void propose(Version trustedAfter, boolean opensSegment, int firstSegment) {
         DiskCommand order = new DiskCommand.TendChangeLog(
                 registration,
-                context.clock().wallMillis(),
+                nowMillis(),
                 trustedAfter,
                 opensSegment,
                 firstSegment,

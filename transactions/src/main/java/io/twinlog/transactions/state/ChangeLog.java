@@ -73,6 +73,7 @@ public final class ChangeLog {
     private final LoggedEpochs epochs = new LoggedEpochs();
     private boolean headMoved;
     private long totalBytes;
+    private long tendedMillis;
     private Version trustedAfter = Version.ZERO;
     private BackupProgress backups = BackupProgress.NONE;
 
@@ -86,6 +87,11 @@ public final class ChangeLog {
 
     public ChangePosition head() {
         return head;
+    }
+
+    /** The time by which segments are dated, as of the last order. From feature level 6 it runs on steady clocks alone. */
+    public long tendedMillis() {
+        return tendedMillis != 0 ? tendedMillis : segments.getLast().openedMillis;
     }
 
     public LoggedEpochs epochs() {
@@ -127,6 +133,7 @@ public final class ChangeLog {
         } else {
             head = ChangePosition.read(value);
             totalBytes = value.readVarLong();
+            tendedMillis = value.hasRemaining() ? value.readVarLong() : 0;
         }
     }
 
@@ -167,7 +174,10 @@ public final class ChangeLog {
             headMoved = false;
             effects.put(
                     HEAD_KEY,
-                    head.write(new ByteSink()).writeVarLong(totalBytes).toByteArray());
+                    head.write(new ByteSink())
+                            .writeVarLong(totalBytes)
+                            .writeVarLong(tendedMillis)
+                            .toByteArray());
         }
     }
 
@@ -191,9 +201,10 @@ public final class ChangeLog {
     void tend(DiskCommand.TendChangeLog order, DiskState disk, WriteBatch effects) {
         if (!hasBegun()) {
             head = new ChangePosition(order.trustedAfter(), order.nowMillis(), disk.expiryMillis(), order.nowMillis());
-            headMoved = true;
-            writeHead(effects);
         }
+        tendedMillis = order.nowMillis();
+        headMoved = true;
+        writeHead(effects);
         if (!hasBegun() || order.opensSegment()) {
             int number = hasBegun() ? segments.getLast().number + 1 : 0;
             segments.add(new Segment(
