@@ -164,7 +164,7 @@ final class LocalCalls {
         return call.node == null
                 && (call.command instanceof Command.Read
                         || call.command instanceof Command.ReadChanges
-                        || call.asksLateNames());
+                        || call.command instanceof Command.ReadPastTables);
     }
 
     private void goElsewhere(Call call, Reply.Failed why) {
@@ -240,6 +240,8 @@ final class LocalCalls {
                 sent.namesForgottenAt = Math.min(sent.namesForgottenAt, timing.recent());
             }
             goElsewhere(sent, failed);
+        } else if (code == ErrorCode.INCOMPATIBLE && catalog.protocolVersion() >= Wire.RELEASE_0_6_VERSION) {
+            goElsewhere(sent, unavailable("the node has yet to learn the cluster's feature level"));
         } else if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.TIMED_OUT) {
             connectionOf(sent).doubtClock();
             if (code == ErrorCode.UNAVAILABLE || window == null || !window.isServing(timing.recent())) {

@@ -275,6 +275,7 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
     /** Resumes the workers. Whatever decides what the workers may do has changed only at a safepoint. */
     @SuppressWarnings("ReferenceEquality") // A schema is never changed in place, and comparing two is slow.
     public void letWorkersIn() {
+        memory().setFeatureLevel(logs.featureLevel());
         workerGroup.note(logs.following(), epoch(), disk.applied());
         if (!safepoint.isStopped()) {
             return;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A program that sessions have prepared. It is kept as it was sent, and its plan only for as long as there is room. */
 public final class PreparedProgram extends ProgramSource {
-    private record Problem(Failure failure, WeakReference<Schema> schema) {}
+    private record Problem(Failure failure, WeakReference<Schema> schema, int featureLevel) {}
 
     final ByteBuffer encoded;
     private final Programs programs;
@@ -40,7 +40,8 @@ public final class PreparedProgram extends ProgramSource {
     private Plan compile(Workspace workspace, CallFrame frame) {
 
         Problem known = problem;
-        if (known != null && known.schema.refersTo(workspace.schema())) {
+        int level = workspace.state.featureLevel();
+        if (known != null && known.featureLevel == level && known.schema.refersTo(workspace.schema())) {
             throw known.failure;
         }
         try {
@@ -49,9 +50,9 @@ public final class PreparedProgram extends ProgramSource {
             programs.keep(this, compiled);
             return compiled;
         } catch (Failure failure) {
-            // What is unavailable may become available under the same schema, as when the feature level rises.
+            // What is unavailable may become available under the same schema and level.
             if (failure.code() != ErrorCode.UNAVAILABLE && failure.code() != ErrorCode.OVERLOADED) {
-                problem = new Problem(failure, new WeakReference<>(workspace.schema()));
+                problem = new Problem(failure, new WeakReference<>(workspace.schema()), level);
             }
             throw failure;
         }

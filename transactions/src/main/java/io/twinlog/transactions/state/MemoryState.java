@@ -58,6 +58,10 @@ public final class MemoryState {
         }
     }
 
+    public int featureLevel() {
+        return featureLevel;
+    }
+
     /** False while some node may be too old to read what this feature level stores. */
     public boolean hasReached(int level) {
         return featureLevel >= level;

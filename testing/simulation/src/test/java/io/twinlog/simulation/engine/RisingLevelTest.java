@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Mirror;
+import io.twinlog.client.Prepared;
 import io.twinlog.client.Scan;
+import io.twinlog.client.Twinlog;
 import io.twinlog.node.NodeSettings;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.StoreKeys;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Identities;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.StoredRow;
@@ -146,5 +149,27 @@ class RisingLevelTest extends EngineScenario {
                 .subMap(new byte[] {StoreKeys.ENGINE}, new byte[] {StoreKeys.ROWS})
                 .forEach((key, value) -> state.add(new StoredRow(key, value)));
         return state.schema().identities();
+    }
+
+    @Test
+    void aPreparedProgramThatWasRefusedForTheLevelRunsOnceThatHasRisen() {
+        startAt(FeatureLevel.RELEASE_0_5);
+        Prepared newest =
+                steps(steps -> steps.scan(Scan.of(MEMORY).descending())).prepare();
+        Twinlog early = cluster.connect();
+        assertFails(early.runAsync(newest, Arguments.none()), ErrorCode.INCOMPATIBLE);
+        letTheLevelRise();
+
+        assertThat(await(early.runAsync(newest, Arguments.none())).steps()).hasSize(1);
+    }
+
+    @Test
+    void newTablesKnowTheLevelBeforeAnyWorkerGetsToThem() {
+        var engine = follower().node().engine();
+        // As after a copy that arrives late in a pass.
+        engine.memory().setFeatureLevel(0);
+        engine.letWorkersIn();
+
+        assertThat(engine.memory().hasReached(FeatureLevel.HIGHEST)).isTrue();
     }
 }
