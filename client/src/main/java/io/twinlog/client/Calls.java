@@ -135,6 +135,7 @@ record Calls(
         }
         boolean hasEffect = !(command instanceof Command.ReadSchema
                 || command instanceof Command.ReadChanges
+                || command instanceof Command.ReadPastTables
                 || command instanceof Command.RenewLease);
         return call(command, null, hasEffect, terms());
     }

@@ -1,8 +1,8 @@
 package io.twinlog.client;
 
+import io.twinlog.client.internal.ClientCore;
 import io.twinlog.client.internal.Decoding;
 import io.twinlog.client.internal.Subscription;
-import io.twinlog.client.internal.Timing;
 import io.twinlog.protocol.ChangePage;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.HistoryPosition;
@@ -13,7 +13,7 @@ import io.twinlog.protocol.Version;
 import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.BooleanSupplier;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,34 +21,44 @@ import org.jspecify.annotations.Nullable;
  * changes from the change log, and holds back what follows until they are delivered.
  */
 final class GapFiller implements Subscription.Listener {
-    /** A client may be able to reach only a read replica, which has no change log. */
-    private static final long PATIENCE = 30_000 * Timing.MS;
+    /** The final errors that say nothing of what the change log has. */
+    private static final List<ErrorCode> OF_THE_CALLER =
+            List.of(ErrorCode.UNAUTHENTICATED, ErrorCode.FORBIDDEN, ErrorCode.INCOMPATIBLE);
 
     private final ChangeReader reader;
     private final Subscription.Listener next;
-    private final BooleanSupplier hasNode;
+    private final Runnable cancel;
     /** Changes count as unread while they are here, so the subscription pauses if they are many. */
     private final Deque<Runnable> held = new ArrayDeque<>();
 
     private volatile @Nullable Version fillingUntil;
-    private long giveUpAt;
     private int failures;
     private boolean ended;
+
+    /** Whether it has ended before changes that the change log still has, so that nothing later may be passed on. */
+    private boolean cutShort;
+
+    /** Whether the change log has yet to show that no table of this name was dropped since the listener's place. */
+    private boolean mayBeDropped;
     /** Whether the subscription's last event was a loss which the listener was spared. */
     private boolean spared;
     /** Whether the listener was last told of a loss. */
     private boolean skipped;
 
-    /** @param hasNode whether the subscription is in touch with the cluster */
-    GapFiller(ChangeReader reader, Subscription.Listener next, BooleanSupplier hasNode) {
+    /** @param cancel ends the subscription */
+    GapFiller(ChangeReader reader, Subscription.Listener next, Runnable cancel) {
         this.reader = reader;
         this.next = next;
-        this.hasNode = hasNode;
+        this.cancel = cancel;
     }
 
     /** Any thread may ask. */
     boolean isFilling() {
         return fillingUntil != null;
+    }
+
+    boolean awaitsRoom() {
+        return isFilling() && reader.awaitsRoom();
     }
 
     @Override
@@ -60,6 +70,12 @@ final class GapFiller implements Subscription.Listener {
     @Override
     public void onAccepted(HistoryPosition published) {
         inTurn(() -> reader.noteNode(published));
+    }
+
+    @Override
+    public boolean looksForDrop() {
+        inTurn(() -> mayBeDropped = true);
+        return isInChangeLog();
     }
 
     @Override
@@ -81,7 +97,7 @@ final class GapFiller implements Subscription.Listener {
     }
 
     private void pass(Reply.Changes batch, Schema names, Decoding shared, Runnable finished) {
-        if (isPassed(batch.through())) {
+        if (cutShort || isPassed(batch.through())) {
             finished.run();
             return;
         }
@@ -106,6 +122,8 @@ final class GapFiller implements Subscription.Listener {
             long epoch = reader.through.epoch();
             if (epoch > 0 && start.epoch() > epoch && isInChangeLog()) {
                 fill(start);
+            } else if (mayBeDropped) {
+                endAsDropped();
             } else {
                 // The watch is from before the first epoch, or the disks went back and its epoch was used again.
                 if (isInChangeLog() && (epoch > 0 || start.epoch() > 1)) {
@@ -133,22 +151,38 @@ final class GapFiller implements Subscription.Listener {
 
     @Override
     public void onEnded(Reply.Failed why) {
-        ended = true;
-        Version until = fillingUntil;
-        if (until != null) {
-            giveUp(until);
+        if (ended) {
+            return;
         }
-        if (spared && why.code() == ErrorCode.NO_SUCH_TABLE) {
+        ended = true;
+        boolean isDropped = why.code() == ErrorCode.NO_SUCH_TABLE;
+        cutShort = !isDropped || mayBeDropped;
+        Version until = fillingUntil;
+        if (until != null && isDropped) {
+            skipTo(cutShort || isPassed(until) ? reader.through : until);
+        }
+        release();
+        if (spared && isDropped) {
             // The subscription takes that loss to cover the table's last changes.
             skipTo(reader.through);
         }
         next.onEnded(why);
     }
 
+    private void end(Reply.Failed why) {
+        cancel.run();
+        onEnded(why);
+    }
+
+    private void endAsDropped() {
+        spared = true;
+        end(new Reply.Failed(0, 0, ErrorCode.NO_SUCH_TABLE, "the table " + reader.tables.get(0) + " was dropped"));
+    }
+
     private void inTurn(Runnable event) {
         if (isFilling()) {
-            held.add(event);
-        } else {
+            held.add(() -> inTurn(event));
+        } else if (!cutShort) {
             event.run();
         }
     }
@@ -170,13 +204,8 @@ final class GapFiller implements Subscription.Listener {
             return;
         }
         fillingUntil = until;
-        noteProgress();
-        readPage(until);
-    }
-
-    private void noteProgress() {
-        giveUpAt = reader.calls.timing().now() + PATIENCE;
         failures = 0;
+        readPage(until);
     }
 
     private void readPage(Version until) {
@@ -199,31 +228,42 @@ final class GapFiller implements Subscription.Listener {
     }
 
     private void onAnswer(Version until, ChangePage page, @Nullable Throwable error) {
-        Timing timing = reader.calls.timing();
-        if (error == null && page.isGap()) {
+        if (error != null) {
+            onFailure(until, TwinlogException.unwrap(error));
+            return;
+        }
+        mayBeDropped = false;
+        if (page.isGap()) {
             reader.take(page);
             onDelivered(until, true);
-            return;
-        } else if (error == null) {
+        } else {
             reader.deliver(page, () -> orSkipTo(until, () -> onDelivered(until, false)));
-            return;
-        } else if (!hasNode.getAsBoolean()) {
-            giveUpAt = timing.now() + PATIENCE;
         }
-        if (error != null && ChangeFeed.isPassing(error) && timing.now() < giveUpAt) {
-            reader.calls.driver().schedule(timing.backoff(failures++), () -> readPage(until));
+    }
+
+    private void onFailure(Version until, Throwable error) {
+        if (ChangeFeed.isPassing(error)) {
+            reader.calls.driver().schedule(reader.calls.timing().backoff(failures++), () -> readPage(until));
+        } else if (error instanceof TwinlogException.Closed) {
+            end(ClientCore.CLOSURE);
+        } else if (error instanceof TwinlogException refusal && OF_THE_CALLER.contains(refusal.code())) {
+            end(new Reply.Failed(0, 0, refusal.code(), refusal.detail()));
         } else {
             giveUp(until);
         }
     }
 
     private void giveUp(Version until) {
-        skipTo(isPassed(until) ? reader.through : until);
-        release();
+        if (mayBeDropped) {
+            endAsDropped();
+        } else {
+            skipTo(isPassed(until) ? reader.through : until);
+            release();
+        }
     }
 
     private void onDelivered(Version until, boolean wasGap) {
-        noteProgress();
+        failures = 0;
         if (reader.through.compareTo(until) < 0) {
             readPage(until);
         } else {

@@ -34,7 +34,7 @@ final class LateNames {
     }
 
     /** Yields nothing if no node can tell by the deadline, or a second after the lock manager could not. */
-    static void ask(Calls calls, long deadline, Command.ReadPastTables read, Consumer<Optional<Schema>> then) {
+    private static void ask(Calls calls, long deadline, Command.ReadPastTables read, Consumer<Optional<Schema>> then) {
         long now = calls.timing().now();
         long time = deadline - now;
         if (time <= 0) {

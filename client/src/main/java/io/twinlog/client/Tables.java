@@ -61,17 +61,14 @@ public final class Tables {
         return change(new Command.ChangeTable(table, change));
     }
 
-    /** The table that had this name at a recent version, with its columns as they were. Empty if no node can tell. */
+    /** The table that had this name at a recent version, with its columns as they were. Empty if those are forgotten, or it does not exist. */
     public CompletableFuture<Optional<Table>> asOfAsync(String table, Version version) {
-        CompletableFuture<Optional<Table>> found = calls.promise();
         Command.ReadPastTables read = new Command.ReadPastTables(version, List.of(), List.of(table));
         Calls.check(read);
-        LateNames.ask(
-                calls,
-                Math.min(calls.terms().deadline(), calls.timing().now() + Timing.LATE_NAMES),
-                read,
-                tables -> found.complete(tables.flatMap(known -> known.find(table))));
-        return found;
+        return calls.inEpoch(0)
+                .onAnyNode()
+                .call(read)
+                .thenApply(known -> Schema.read(new ByteSource(known.encoded())).find(table));
     }
 
     public Version drop(String table) {

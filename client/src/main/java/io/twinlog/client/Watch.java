@@ -172,13 +172,13 @@ public final class Watch implements AutoCloseable {
         Feed(Command.Watch what, boolean eager) {
             ChangeReader reader = reader(List.of(what.table()), what.prefix());
             reader.notePublished(Objects.requireNonNullElse(what.after(), Version.ZERO), 0);
-            filler = new GapFiller(reader, this, this::hasNode);
+            filler = new GapFiller(reader, this, this::cancel);
             subscription = new Subscription(
                     what.table(), what.prefix(), what.after(), calls.terms(), eager, eager ? this : filler);
         }
 
-        private boolean hasNode() {
-            return subscription.isFed(calls.timing()) || isPaused();
+        private void cancel() {
+            calls.core().watches().cancel(subscription);
         }
 
         @Override
@@ -193,12 +193,12 @@ public final class Watch implements AutoCloseable {
 
         @Override
         public boolean isPaused() {
-            return subscription.awaitsRoom();
+            return subscription.awaitsRoom() || filler.awaitsRoom();
         }
 
         @Override
         public void stop() {
-            calls.core().watches().cancel(subscription);
+            cancel();
             filler.onEnded(ClientCore.CLOSURE);
         }
 

@@ -70,6 +70,12 @@ public record Identities(
                 .orElse(tombstones.size() < MOST_TOMBSTONES ? Version.ZERO : tombstones.get(0).droppedAt);
     }
 
+    /** Whether the table's {@link TableIdentity#nameFreedAt} may stand only for tombstones that had been forgotten. */
+    public boolean isDropInDoubt(int tableId) {
+        return tombstones.size() >= MOST_TOMBSTONES
+                && of(tableId).nameFreedAt().compareTo(tombstones.get(0).droppedAt) <= 0;
+    }
+
     private static int checksumOf(String name) {
         CRC32 sum = new CRC32();
         sum.update(name.getBytes(StandardCharsets.UTF_8));

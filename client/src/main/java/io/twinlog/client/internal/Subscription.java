@@ -23,6 +23,14 @@ public final class Subscription {
         /** The changes count as unread until {@code finished} runs, on any thread. */
         void onChanges(Reply.Changes changes, Schema names, Decoding shared, Runnable finished);
 
+        /**
+         * The table may be a later one of its name than the one that the watch is meant for. Returns whether the listener finds that
+         * out before it passes the next gap or reset on.
+         */
+        default boolean looksForDrop() {
+            return false;
+        }
+
         /** The stream goes on after this version. */
         void onReset(Version start);
 

@@ -422,7 +422,8 @@ public final class WatchRouter {
 
     /** Ends the watch and returns false if that is not the table which it is meant for. */
     private boolean acceptOfferedTable(Subscription watch) {
-        if (watch.offered.isSuccessor() || watch.offered.differsFrom(watch.target)) {
+        if (watch.offered.differsFrom(watch.target)
+                || (watch.offered.isSuccessor() && !watch.listener.looksForDrop())) {
             endAsDroppedUnseen(watch);
             return false;
         }

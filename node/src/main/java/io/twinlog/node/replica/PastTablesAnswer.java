@@ -10,9 +10,9 @@ import io.twinlog.protocol.Version;
 import io.twinlog.transactions.state.DiskState;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.PastTables;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Tells a client how its tables were when a lost answer was made, or where a watch resumes. */
 final class PastTablesAnswer {
@@ -24,7 +24,8 @@ final class PastTablesAnswer {
         if (congested) {
             return new Reply.Failed(sequence, epoch, ErrorCode.OVERLOADED, "earlier answers are still unread");
         }
-        Optional<List<Table>> tables = fromMemory(read, applier).or(() -> fromDisk(read, disk));
+        Optional<List<Table>> tables =
+                read.tableIds().isEmpty() ? byName(read, applier, disk) : byId(read, applier, disk);
         if (tables.isEmpty()) {
             return new Reply.Failed(
                     sequence,
@@ -39,34 +40,52 @@ final class PastTablesAnswer {
                 Schema.ofOnly(tables.get()).withoutRowData().encode());
     }
 
-    private static Optional<List<Table>> fromMemory(Command.ReadPastTables read, Applier applier) {
+    private static boolean hasApplied(Version at, Applier applier) {
         MemoryState memory = applier.memory();
-        PastTables past = memory.pastTables();
-        long position = read.at().position();
-        boolean sameEpoch = read.at().epoch() == memory.epoch();
-        Version committed = new Version(memory.epoch(), memory.committed().position());
-        if (!applier.isWhole()
-                || read.at().compareTo(committed) > 0
-                || !(read.tableIds().isEmpty() || (sameEpoch && past.reaches(position)))) {
-            return Optional.empty();
-        }
-        Schema now = memory.committed().schema();
-        long since = sameEpoch ? position : Long.MAX_VALUE;
-        Stream<Integer> named = read.names().stream()
-                .limit(Limits.TABLES)
-                .flatMap(name -> Optional.ofNullable(past.droppedAfter(since, name)).or(() -> now.find(name)).stream())
-                .map(Table::id);
-        List<Integer> ids = Stream.concat(read.tableIds().stream(), named)
-                .limit(Limits.TABLES)
-                .distinct()
-                .toList();
-        return Optional.of(past.at(since, ids, now));
+        return applier.isWhole()
+                && at.compareTo(new Version(memory.epoch(), memory.committed().position())) <= 0;
     }
 
-    /** Names are asked for by watches, which follow the memory log alone. */
-    private static Optional<List<Table>> fromDisk(Command.ReadPastTables read, DiskState disk) {
+    private static Optional<List<Table>> byId(Command.ReadPastTables read, Applier applier, DiskState disk) {
+        MemoryState memory = applier.memory();
+        Version at = read.at();
         List<Integer> ids =
                 read.tableIds().stream().limit(Limits.TABLES).distinct().toList();
-        return read.names().isEmpty() ? disk.tablesAt(read.at(), ids) : Optional.empty();
+        return hasApplied(at, applier)
+                        && at.epoch() == memory.epoch()
+                        && memory.pastTables().reaches(at.position())
+                ? Optional.of(memory.pastTables()
+                        .at(at.position(), ids, memory.committed().schema()))
+                : disk.tablesAt(at, ids);
+    }
+
+    /** Leaves out a table whose columns of that time are forgotten for good. Gives nothing if this node may yet learn them, or has no disk. */
+    private static Optional<List<Table>> byName(Command.ReadPastTables read, Applier applier, DiskState disk) {
+        Version at = read.at();
+        if (!hasApplied(at, applier)) {
+            return Optional.empty();
+        }
+        MemoryState memory = applier.memory();
+        PastTables past = memory.pastTables();
+        Schema now = memory.committed().schema();
+        boolean sameEpoch = at.epoch() == memory.epoch();
+        List<Table> tables = new ArrayList<>();
+        for (String name : read.names().stream().limit(Limits.TABLES).distinct().toList()) {
+            Table dropped = sameEpoch ? past.droppedAfter(at.position(), name) : null;
+            Table table = dropped != null ? dropped : now.find(name).orElse(null);
+            if (table == null) {
+                continue;
+            }
+            if (now.identities().isUnchangedSince(table.id(), at)) {
+                tables.add(table);
+            } else if (sameEpoch && past.reaches(at.position(), name)) {
+                tables.addAll(past.at(at.position(), List.of(table.id()), now));
+            } else if (disk.schema().revision() >= now.revision()) {
+                Optional.ofNullable(disk.tableOfCommit(at, table.id())).ifPresent(tables::add);
+            } else {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(tables);
     }
 }

@@ -114,6 +114,10 @@ final class ChangeLogSlice {
         return commits.isEmpty() ? 0 : commits.getFirst().version().epoch();
     }
 
+    List<LoggedCommit> commits() {
+        return commits;
+    }
+
     Version through() {
         return through;
     }

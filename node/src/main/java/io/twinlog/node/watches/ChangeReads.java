@@ -83,6 +83,7 @@ public final class ChangeReads {
     private final Clock clock;
     private final Store store;
     private final DiskState disk;
+    private final DropSearch drops;
     private final Supplier<MemoryState> memory;
     private final BooleanSupplier isWhole;
     private final SequencedSet<Call> waiting = new LinkedHashSet<>();
@@ -97,6 +98,7 @@ public final class ChangeReads {
         this.clock = clock;
         this.store = store;
         this.disk = disk;
+        this.drops = new DropSearch(store, disk);
         this.memory = memory;
         this.isWhole = isWhole;
     }
@@ -162,7 +164,7 @@ public final class ChangeReads {
     }
 
     private void read(Call first, long nowNanos) {
-        if (answerIfGap(first)) {
+        if (searchesForDrop(first, nowNanos) || answerIfGap(first)) {
             return;
         }
         Command.ReadChanges command = first.command;
@@ -185,12 +187,31 @@ public final class ChangeReads {
                 tableId -> command.isForBackup() || wanted.withId(tableId) != null,
                 command.isForBackup() ? BACKUP_PAGE_BYTES : WATCH_PAGE_BYTES,
                 slice -> {
-                    reading = read.equals(reading) ? null : reading;
-                    nextTryNanos = 0;
+                    onEnded(read);
                     if (log.equals(disk.changeLog())) {
                         share(slice, command.after(), read.calls);
                     }
                 });
+    }
+
+    private void onEnded(Read read) {
+        reading = read.equals(reading) ? null : reading;
+        nextTryNanos = 0;
+    }
+
+    /** Returns whether the call has to wait for that. */
+    private boolean searchesForDrop(Call call, long nowNanos) {
+        checkFit();
+        for (String name : call.command.tables()) {
+            Table table = schema().table(name);
+            if (drops.isNeeded(table, schema(), call.command.after())) {
+                Read read = new Read(List.of(), nowNanos);
+                drops.goOn(table, schema(), () -> onEnded(read));
+                reading = read;
+                return true;
+            }
+        }
+        return false;
     }
 
     private void share(ChangeLogSlice slice, Version start, List<Call> calls) {
@@ -273,7 +294,7 @@ public final class ChangeReads {
         List<Table> tables = new ArrayList<>();
         for (String name : command.tables()) {
             Table table = schema().table(name);
-            Version nameFreedAt = schema().identities().of(table.id()).nameFreedAt();
+            Version nameFreedAt = drops.nameFreedAt(table, schema());
             if (command.after().epoch() > 0 && nameFreedAt.compareTo(command.after()) > 0) {
                 throw ErrorCode.NO_SUCH_TABLE.failure("the table " + name + " was dropped");
             } else if (!TableRef.of(table).onDisk()) {

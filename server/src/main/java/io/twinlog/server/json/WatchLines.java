@@ -16,6 +16,7 @@ import io.twinlog.protocol.Version;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -53,6 +54,7 @@ public final class WatchLines implements AutoCloseable {
     private final boolean namesTables;
     private boolean endsWhenCutOff = true;
     private BooleanSupplier isStopping = () -> false;
+    private boolean owesGap;
     private Version through;
     private long progressDueAt;
     private long followingAt = System.nanoTime();
@@ -68,17 +70,33 @@ public final class WatchLines implements AutoCloseable {
     /** The prefix is a JSON object of leading key columns. With no version the watch starts now. */
     public static CompletableFuture<WatchLines> open(
             Twinlog client, String table, @Nullable Input prefix, @Nullable Version after) {
+        if (prefix == null) {
+            return start(client, table, List.of(), after, false);
+        }
+        return client.tables().schemaAsync().thenCompose(now -> {
+            if (after == null || after.epoch() == 0) {
+                return start(client, table, readPrefix(prefix, table, Optional.empty(), now), after, false);
+            }
+            return client.reads()
+                    .versionAsync()
+                    // The watch itself refuses a version in the future.
+                    .thenCompose(latest -> client.tables().asOfAsync(table, Collections.min(List.of(after, latest))))
+                    .thenCompose(
+                            then -> start(client, table, readPrefix(prefix, table, then, now), after, then.isEmpty()));
+        });
+    }
+
+    /** @param namesInDoubt whether the key's names may have changed places since, so that the reader may have meant other rows */
+    private static CompletableFuture<WatchLines> start(
+            Twinlog client, String table, List<Value> key, @Nullable Version after, boolean namesInDoubt) {
         HandOver handOver = new HandOver();
-        CompletableFuture<List<Value>> key = prefix == null
-                ? CompletableFuture.completedFuture(List.of())
-                : client.tables()
-                        .schemaAsync()
-                        .thenCompose(now -> (after == null
-                                        ? CompletableFuture.completedFuture(Optional.<Table>empty())
-                                        : client.tables().asOfAsync(table, after))
-                                .thenApply(then -> readPrefix(prefix, table, then, now)));
-        return key.thenCompose(values -> client.watchAsync(table, values, after, handOver::accept))
-                .thenApply(watch -> new WatchLines(watch, handOver, after == null, false));
+        boolean beginsWithGap = namesInDoubt && key.size() > 1;
+        return client.watchAsync(table, key, beginsWithGap ? null : after, handOver::accept)
+                .thenApply(watch -> {
+                    WatchLines lines = new WatchLines(watch, handOver, after == null, false);
+                    lines.owesGap = beginsWithGap;
+                    return lines;
+                });
     }
 
     /** Watches several disk tables, and names the table of each change. */
@@ -111,7 +129,7 @@ public final class WatchLines implements AutoCloseable {
 
     /** Waits at most a moment, and writes the lines that there are, if any. False after the last. */
     public boolean writeNext(OutputStream to) throws IOException, InterruptedException {
-        boolean progressDue = System.nanoTime() - progressDueAt >= 0 && watch.isFollowing();
+        boolean progressDue = owesGap || (System.nanoTime() - progressDueAt >= 0 && watch.isFollowing());
         WatchEvent event = progressDue ? null : handOver.events.poll(CHECK_NANOS, TimeUnit.NANOSECONDS);
         if (event == null && !progressDue && goesOnInSilence()) {
             return true;
@@ -119,7 +137,8 @@ public final class WatchLines implements AutoCloseable {
         try (JsonGenerator out = Json.passingGenerator(to).setRootValueSeparator(null)) {
             if (progressDue) {
                 progressDueAt = System.nanoTime() + QUIET_NANOS;
-                writeLine("progress", through, _ -> {}, out);
+                writeLine(owesGap ? "gap" : "progress", through, _ -> {}, out);
+                owesGap = false;
                 return true;
             } else if (event == null) {
                 writeRetryable("no node that is in touch with a lock manager can be reached", out);

@@ -246,7 +246,7 @@ public final class DiskState implements DiskMachine {
                         .forEach(call -> abandonedThrough = Math.max(abandonedThrough, forget(call, effects)));
                 settle.positions().forEach(position -> settleOldest(position, effects));
                 if (!settle.confirmed().isEmpty() || !settle.abandoned().isEmpty()) {
-                    formers.forgetUnneeded(this::firstToName, effects);
+                    formers.forgetUnneeded(this::firstToName, schema.get(), effects);
                 }
                 writeHead(effects);
             }
@@ -255,7 +255,7 @@ public final class DiskState implements DiskMachine {
             case DiskCommand.TendChangeLog order
             when current -> {
                 changeLog.tend(order, this, effects);
-                formers.forgetUnneeded(this::firstToName, effects);
+                formers.forgetUnneeded(this::firstToName, schema.get(), effects);
             }
             default -> {}
         }
@@ -434,7 +434,8 @@ public final class DiskState implements DiskMachine {
             memoryTableDroppedAt = settledThrough;
         }
         long surelyThrough = version.position() < Version.END_OF_EPOCH ? version.position() : lastSettledOutcome();
-        formers.onChange(settledThrough, version, surelyThrough, PastTables.superseded(before, changed), effects);
+        formers.onChange(
+                settledThrough, version, surelyThrough, PastTables.superseded(before, changed), changed, effects);
     }
 
     /** No earlier commit needs the names that its columns had. */

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -59,6 +60,12 @@ final class FormerTables {
 
     private Version lastChange = Version.ZERO;
 
+    /** Each table's columns are known from here on, or from its entry in {@link #forgottenChanges}. */
+    private Version columnsKnownFrom = Version.ZERO;
+
+    /** By a table's id, the last change of its columns whose definition has gone. */
+    private final Map<Integer, Version> forgottenChanges = new TreeMap<>();
+
     boolean areKept() {
         return knownFrom != null;
     }
@@ -70,6 +77,10 @@ final class FormerTables {
         } else {
             knownFrom = Version.read(value);
             lastChange = Version.read(value);
+            columnsKnownFrom = value.hasRemaining() ? Version.read(value) : knownFrom;
+            while (value.hasRemaining()) {
+                forgottenChanges.put(value.readVarInt(), Version.read(value));
+            }
         }
     }
 
@@ -89,11 +100,18 @@ final class FormerTables {
 
     void onSettled(Version version, WriteBatch effects) {
         if (Version.ZERO.equals(knownFrom)) {
+            columnsKnownFrom = version;
             writeHead(version, effects);
         }
     }
 
-    void onChange(long diskIndex, Version version, long surelyThrough, List<Table> changed, WriteBatch effects) {
+    void onChange(
+            long diskIndex,
+            Version version,
+            long surelyThrough,
+            List<Table> changed,
+            Schema settled,
+            WriteBatch effects) {
         if (knownFrom == null) {
             return;
         }
@@ -111,36 +129,47 @@ final class FormerTables {
                             .toByteArray());
         }
         lastChange = version;
-        forgetWhile(_ -> bytes > MOST_BYTES, effects);
+        forgetWhile(_ -> bytes > MOST_BYTES, settled, effects);
     }
 
     /** @param firstOutcome gives the lowest disk index among the outcomes that are left */
-    void forgetUnneeded(LongSupplier firstOutcome, WriteBatch effects) {
+    void forgetUnneeded(LongSupplier firstOutcome, Schema settled, WriteBatch effects) {
         long first = formers.isEmpty() ? 0 : firstOutcome.getAsLong();
         if (!formers.isEmpty() && formers.getFirst().diskIndex <= first) {
-            forgetWhile(oldest -> oldest.diskIndex <= first, effects);
+            forgetWhile(oldest -> oldest.diskIndex <= first, settled, effects);
         }
     }
 
-    private void forgetWhile(Predicate<Former> goes, WriteBatch effects) {
+    private void forgetWhile(Predicate<Former> goes, Schema settled, WriteBatch effects) {
         Version from = Objects.requireNonNull(knownFrom);
         while (!formers.isEmpty() && goes.test(formers.getFirst())) {
             Former oldest = formers.removeFirst();
             bytes -= oldest.bytes();
             from = oldest.until;
             effects.delete(oldest.key());
+            Table next =
+                    settled.withId(oldest.tableId) == null ? null : firstAfter(oldest.until, oldest.tableId, settled);
+            if (next != null && !PastTables.hasSameColumns(Table.read(new ByteSource(oldest.definition)), next)) {
+                forgottenChanges.put(oldest.tableId, oldest.until);
+            }
         }
+        forgottenChanges.keySet().removeIf(id -> settled.withId(id) == null);
         writeHead(from, effects);
     }
 
-    /** The table as of a settled commit's final version, or null if that is forgotten. */
+    /** The table with its columns as of a settled commit's final version, or null if those are forgotten. */
     @Nullable
     Table ofCommit(Version version, int tableId, Schema settled) {
         if (settled.identities().isUnchangedSince(tableId, version)) {
             return settled.withId(tableId);
-        } else if (knownFrom == null || version.compareTo(knownFrom) < 0) {
+        } else if (knownFrom == null
+                || version.compareTo(forgottenChanges.getOrDefault(tableId, columnsKnownFrom)) < 0) {
             return null;
         }
+        return firstAfter(version, tableId, settled);
+    }
+
+    private @Nullable Table firstAfter(Version version, int tableId, Schema settled) {
         for (Former former : formers) {
             if (former.tableId == tableId && former.until.compareTo(version) > 0) {
                 return Table.read(new ByteSource(former.definition));
@@ -159,6 +188,8 @@ final class FormerTables {
         ByteSink head = new ByteSink();
         from.write(head);
         lastChange.write(head);
+        columnsKnownFrom.write(head);
+        forgottenChanges.forEach((id, version) -> version.write(head.writeVarLong(id)));
         effects.put(DiskKeys.state(DiskKeys.FORMER).toByteArray(), head.toByteArray());
     }
 

@@ -66,11 +66,15 @@ public final class PastTables {
             return false;
         }
         return table.equals(later)
-                || (table.definition().columns().equals(later.definition().columns())
-                        && IntStream.range(0, table.slotCount())
-                                .allMatch(slot -> table.columnAt(slot).equals(later.columnAt(slot)))
+                || (hasSameColumns(table, later)
                         && table.indexes().stream()
                                 .allMatch(index -> later.indexes().stream().anyMatch(kept -> kept.id() == index.id())));
+    }
+
+    static boolean hasSameColumns(Table table, Table later) {
+        return table.definition().columns().equals(later.definition().columns())
+                && IntStream.range(0, table.slotCount())
+                        .allMatch(slot -> table.columnAt(slot).equals(later.columnAt(slot)));
     }
 
     /** Forgets the changes after this position, which were never committed. */

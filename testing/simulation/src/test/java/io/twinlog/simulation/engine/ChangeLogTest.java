@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Row;
+import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.node.leader.ChangeRetention;
@@ -16,6 +17,7 @@ import io.twinlog.ports.Lane;
 import io.twinlog.ports.StoreKeys;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
@@ -518,5 +520,109 @@ class ChangeLogTest extends EngineScenario {
         assertThat(manager().node().engine().reportBackup(new BackupProgress(Map.of(follower, followed), 0, 0)))
                 .isTrue();
         cluster.runFor(SECOND);
+    }
+
+    @Test
+    void noWallClockCutsTheLog() {
+        Version start = write("before", DISK);
+        write("a", DISK);
+        restartInTurn();
+        cluster.runFor(20 * SECOND);
+        for (long days : List.of(-2L, 4L)) {
+            cluster.nodes()
+                    .forEach(node ->
+                            node.host().jumpWallClock(Duration.ofDays(days).toMillis()));
+            failOver();
+            cluster.runFor(20 * SECOND);
+        }
+
+        assertThat(watch(db, start, DISK).words()).containsExactly("a");
+    }
+
+    /** The watch has yet to get "a" from the change log, whose last commit cannot be settled. */
+    private Heard resumeWhileFlushesHang(Twinlog client) {
+        Version start = write("before", DISK);
+        restartInTurn();
+        cluster.runFor(SECOND);
+        write("a", DISK);
+        hangFlushes(45 * SECOND);
+        for (int write = 0; write < 8; write++) {
+            writeKilobytes(MEMORY, 500);
+        }
+        Heard heard = watch(client, start, DISK);
+        assertThat(heard.words()).isEmpty();
+        return heard;
+    }
+
+    @Test
+    void aWatchWaitsForTheChangeLogAsLongAsThatTakes() {
+        Heard heard = resumeWhileFlushesHang(db);
+        cluster.runFor(50 * SECOND);
+
+        assertThat(heard.words()).containsExactly("a");
+    }
+
+    @Test
+    void aWatchThatEndsWhileItCatchesUpGetsNoGap() {
+        Twinlog client = cluster.connect();
+        Heard heard = resumeWhileFlushesHang(client);
+        client.close();
+
+        assertThat(heard.words()).containsExactly("Ended");
+    }
+
+    private void makeAndDrop(int tables, int columns) {
+        TableBuilder scratch = counters(TableBuilder.memoryTable("scratch"));
+        many(columns, column -> scratch.column("c".repeat(100) + column, ColumnType.INT64));
+        for (int round = 0; round < tables; round++) {
+            create(scratch);
+            await(db.tables().dropAsync("scratch"));
+        }
+    }
+
+    @Test
+    void aForgottenDefinitionCostsAGapOnlyIfItsColumnsDiffered() {
+        create(counters(diskTable(OTHER)));
+        await(db.tables().createIndexAsync(DISK, new IndexDefinition("by_count", List.of("count"), false)));
+        Version start = write("before", DISK);
+        write("a", DISK, OTHER);
+        await(db.tables().dropIndexAsync(DISK, "by_count"));
+        await(db.tables().changeAsync(OTHER, TableChange.NONE.rename("count", "total")));
+        makeAndDrop(25, 250);
+        reset();
+
+        assertThat(watch(db, start, DISK).words()).containsExactly("a", "Reset");
+        assertThat(watch(db, start, OTHER).words()).containsExactly("Gap", "Reset");
+        assertThat(await(db.tables().asOfAsync(OTHER, start))).isEmpty();
+    }
+
+    @Test
+    void theNamesOfAKeyAreKnownAsTheyWereAfterAReset() {
+        Version start = write("before", DISK);
+        await(db.tables().changeAsync(DISK, TableChange.NONE.rename("id", "name")));
+        reset();
+
+        assertThat(await(db.tables().asOfAsync(DISK, start))
+                        .orElseThrow()
+                        .definition()
+                        .key())
+                .containsExactly("id");
+    }
+
+    @Test
+    void manyDropsOfOtherTablesNeitherFeignADropNorHideOne() {
+        create(counters(diskTable("remade")));
+        Version start = write("before", DISK);
+        await(db.tables().dropAsync("remade"));
+        makeAndDrop(257, 0);
+        create(counters(diskTable("remade")));
+        create(counters(diskTable(OTHER)));
+        write("a", OTHER, "remade");
+        assertThat(watch(db, start, DISK, OTHER).words()).containsExactly("a");
+        reset();
+
+        assertThat(watch(db, start, OTHER).words()).containsExactly("a", "Reset");
+        assertThat(watch(db, start, "remade").words()).containsExactly("Gap", "Ended");
+        assertThat(watch(db, start, DISK, "remade").words()).containsExactly("Gap", "Ended");
     }
 }
