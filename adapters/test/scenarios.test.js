@@ -203,6 +203,36 @@ describe("Every kind of broker follows the same rules", { timeout: 900_000 }, ()
     await assertKept(brokers.other.port, "testator");
   });
 
+  /** @type {(name: string, delay: number, stays: boolean) => Promise<void>} */
+  async function assertNoWillAfterAMove(name, delay, stays) {
+    const office = await connect(brokers.artemis.port, "coroner");
+    await office.subscribeAsync("dead");
+    /** @type {(id: string, seconds: number) => ReturnType<typeof connect>} */
+    const withWill = (id, seconds) =>
+      connect(brokers.artemis.port, id, {
+        protocolVersion: 5,
+        clean: false,
+        properties: { sessionExpiryInterval: 3600 },
+        will: { topic: "dead", payload: id, properties: { willDelayInterval: seconds } },
+      });
+    const [moved, lost] = [await withWill(name, delay), await withWill("lost", delay + 1)];
+    const back = await connect(brokers.other.port, name, { clean: false });
+    if (!stays) await back.endAsync();
+    await until(() => !moved.connected);
+    lost.stream.destroy();
+    await until(() => office.received.includes("dead lost"));
+    assert.deepEqual(office.received, ["dead lost"]);
+  }
+
+  const todo = "journal/bugs/a-delayed-will-outlasts-a-visit-elsewhere.md";
+  test("artemis: a delayed will is dropped if its device is back on another broker", { todo }, () =>
+    assertNoWillAfterAMove("moved", 1, true),
+  );
+
+  test("artemis: a delayed will is dropped if its device has been back", { todo }, () =>
+    assertNoWillAfterAMove("visitor", 2, false),
+  );
+
   describe("after a restore", () => {
     before(async () => {
       const marked = KINDS.flatMap((kind) =>

@@ -4,10 +4,10 @@
 
 **Cause.** The clean start marked the other broker of the same store. A mark has no time, so it ended whatever was stored when the device returned.
 
-**Fix.** A clean start discards the session at once, and takes out the marks of the brokers that share its store.
+**Fix.** A clean start marks no broker that shares its store. For the marks of other stores, the row says whether the marked session had a [stamp](a-mark-ends-a-later-session.md) inside it. A session there without one began later, and is kept.
 
-**Cost.** Such a clean start waits for a second disk commit. On a shared store that is every clean start, until `storedClients` has listed its older sessions. This was not timed.
+**What cannot be told.** An Aedes without the adapter may resume the ended session itself, or replace one that never had a stamp. Either can leave the store exactly as it was, so the session still counts as ended.
 
-**Still open.** A clean start on a broker with another store still leaves such a mark, as the case marked `todo` shows. By reading, disks that go back to snapshots bring old marks back under the same cluster ID. Both need [the exact option](a-restored-mark-ends-a-new-session.md).
+**Cost.** One column.
 
-**Test.** "but not the next session, if a broker of its store has no adapter yet" in `adapters/test/stored-sessions.test.js`.
+**Test.** "but not the next session, if a broker of its store has no adapter yet" and "but not the next session, if that began without the adapter" in `adapters/test/stored-sessions.test.js`. The second used to resume the old session without the adapter, and now begins a new one.

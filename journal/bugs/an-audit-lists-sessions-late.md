@@ -12,6 +12,6 @@ A signal at each attachment was tried on paper. It would start a second pass str
 
 **Cost.** A resting audit wakes four times a second. A broker with few sessions makes two more calls in each audit.
 
-**What is left.** A broker that starts after a restore has only the sample. If most of its sessions are in the backup, the others are listed when its first audit ends.
+**A broker that started after a restore** still had only the sample, as a review found. A row that another cluster wrote now counts for nothing in it. So until half of the sampled rows have been written again, each start makes clean starts elsewhere wait for a disk during the first audit. `aBrokerThatStartsAfterARestoreCountsAsHavingTheSessionsThatTheBackupLacks` shows it.
 
 **Tests.** In `BrokerTest`: `aRestoreEndsTheRestBetweenAudits`, `aCleanStartDuringTheFirstAuditOfARestoredTableEndsASessionThatItLacks`, and `aCleanStartDuringTheFirstAuditEndsAnOlderSession` with no other sessions. Each failed before the fix.

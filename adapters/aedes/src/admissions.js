@@ -141,7 +141,7 @@ export class Admissions {
       this.#owners.set(client.id, { client, user: login.user });
       this.#takeovers.guard(client);
       client.conn.once("close", deliver);
-      client.once("connected", () => client.conn.off("close", deliver));
+      client.once("connected", () => client.closed || client.conn.off("close", deliver));
     } catch (error) {
       if (hasLeft(client) && this.rights.has(client)) await deliver();
       throw error;

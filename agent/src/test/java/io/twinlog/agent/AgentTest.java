@@ -29,6 +29,8 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -150,6 +152,47 @@ class AgentTest {
                 .forEach(line ->
                         connections.add(Json.parse(line).field("connection").text()));
         assertThat(connections).hasSize(count);
+    }
+
+    @Test
+    void anAdapterThatIsBehindGetsEachConnectionsLatestRightsHoweverLongTheyAre() throws IOException {
+        setPassword("fleet", "key".getBytes(UTF_8));
+        int count = 1500;
+        for (int i = 0; i < count; i++) {
+            send(admit("fleet-" + i, "fleet"));
+        }
+        assertThat(lines.lines().limit(count)).allMatch(line -> line.contains("ticket"));
+        String topics =
+                IntStream.range(0, 500).mapToObj(i -> i + "x".repeat(200)).collect(Collectors.joining(","));
+        db.put(
+                "mqtt_policies",
+                with("subject", "user:fleet").and("publish", topics).and("subscribe", topics));
+        // The agent has dealt with the change before it checks these.
+        for (int i = 0; i < 2; i++) {
+            broker.logins().follow("fleet", () -> {}).verdict().join();
+        }
+
+        assertThat(lines.lines()
+                        .limit(count)
+                        .filter(line -> line.length() > 2 * topics.length())
+                        .count())
+                .isEqualTo(count);
+    }
+
+    @Test
+    void aSetOfTopicsIsSentOnceAndAWithdrawnAdmissionTakesNoId() throws IOException {
+        JsonNode first = ask(admit("one", "ada").replace("admit", "check"));
+        JsonNode second = ask(admit("two", "ada").replace("admit", "check"));
+        assertThat(first.has("publish") && !second.has("publish")).isTrue();
+        assertThat(second.get("topics")).isEqualTo(first.get("topics"));
+
+        String take = "{'id':1,'op':'take','waitedMs':0,'admission':";
+        assertThat(ask(take + first.get("admission") + "}\n{'id':2,'op':'withdraw','admission':"
+                        + first.get("admission") + "}"))
+                .hasToString("{\"id\":2,\"withdrawn\":true}");
+        assertThat(read().at("/error/code").asText()).isEqualTo("unavailable");
+        assertThat(ask(take + second.get("admission") + "}").has("ticket")).isTrue();
+        assertThat(connectionOf("one")).isEmpty();
     }
 
     @Test

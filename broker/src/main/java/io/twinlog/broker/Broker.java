@@ -223,7 +223,10 @@ public final class Broker implements AutoCloseable {
                 earlier.standing().clientId(),
                 earlier.user(),
                 earlier.hashFingerprint().getBytes(StandardCharsets.UTF_8),
-                earlier.address());
+                earlier.address(),
+                !earlier.standing().wantedAFreeId(),
+                false,
+                false);
         Connection connection =
                 begin(new Connection(this, request, Login.Kind.SAME_HASH, earlier.connectedAt(), listener, handedOver));
         return handOver(

@@ -5,6 +5,7 @@ import io.twinlog.broker.Denied.Reason;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
 import io.twinlog.client.Arguments;
+import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Version;
@@ -348,10 +349,11 @@ public final class Connection {
     }
 
     synchronized Standing standing() {
-        return resumed != null
-                ? resumed.standing
-                : Objects.requireNonNull(registration, "the connection has not taken its client ID")
-                        .standing();
+        return resumed != null ? resumed.standing : registration().standing();
+    }
+
+    private synchronized Registration registration() {
+        return Objects.requireNonNull(registration, "the connection has not taken its client ID");
     }
 
     private synchronized Optional<CompletableFuture<Boolean>> resuming() {
@@ -443,6 +445,14 @@ public final class Connection {
         @Override
         public void onRestored() {
             resuming().ifPresent(judged -> judged.complete(true));
+            if (!request.takesOver()) {
+                Twinlog db = broker.db();
+                Rows.readUntilDone(
+                        db,
+                        () -> attachment.thenCompose(
+                                open -> open.sessions().overrule(db, broker.name(), registration())),
+                        0);
+            }
         }
 
         @Override

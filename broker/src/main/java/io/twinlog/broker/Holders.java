@@ -93,6 +93,15 @@ record Holders(
         return new Holders(minus(current, marked), plus(stale, marked), minus(stamped, own), null, begunAt, at);
     }
 
+    /** As if no clean start since this moment had marked the broker. The other marks stay, and go for their sessions by name. */
+    Holders afterOverruling(String broker, String owner, Moment admittedAt) {
+        if (!isStaleOn(broker) || endedAt == null || !admittedAt.isBefore(endedAt, admittedAt.cluster())) {
+            return this;
+        }
+        Set<String> own = Set.of(item(broker));
+        return new Holders(plus(current, own), minus(stale, own), stamped, owner, begunAt, null);
+    }
+
     Holders afterDiscarding(Collection<String> brokers) {
         Set<String> marked = minus(stale, items(brokers));
         return new Holders(current, marked, minus(stamped, minus(stale, marked)), user, begunAt, endedAt);

@@ -4,6 +4,7 @@ import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.RightsTemplate;
 import io.twinlog.broker.policy.TopicPattern;
+import io.twinlog.protocol.Version;
 import io.twinlog.registry.Claimant;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -69,6 +70,9 @@ public final class Login extends Chain<Login> {
     /** Null unless it is among its user's logins. */
     @Nullable
     Account account;
+
+    /** The row that first accepted it was read no later than this. */
+    Version firstReadBy = Version.ZERO;
 
     /** Null once the login has ended. */
     volatile @Nullable Listener listener;

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps one rule for a broker: a connection lives only while its user's row accepts its password and client ID, and has every
  * role that it has had. It also keeps each login's rights current. Safe on any thread.
  *
- * <p>Only the answer of a read revokes, so an outage revokes nothing. News of a user's change merely says whom to read next.
+ * <p>Only the answer of a read or news of a removal revokes, so an outage revokes nothing. News of any other change merely says whom to read next.
  */
 public final class Logins implements AutoCloseable {
     /**
@@ -161,6 +161,18 @@ public final class Logins implements AutoCloseable {
 
     void onChange(String user) {
         thread.execute(() -> reads.readAgain(user, true));
+    }
+
+    /** The user was disabled or deleted. That ends its earlier logins, even if it is back by the next read. */
+    void onRemoval(String user, Version at) {
+        thread.execute(() -> {
+            Account account = accounts.get(user);
+            for (Login login : Chain.copy(account == null ? null : account.logins)) {
+                if (login.grant != null && login.firstReadBy.compareTo(at) < 0) {
+                    refuse(login, Verdict.BAD_USER, User.DISABLED);
+                }
+            }
+        });
     }
 
     /**
@@ -339,6 +351,9 @@ public final class Logins implements AutoCloseable {
         } else {
             login.match = match.orElse(null);
             Login.Grant former = login.grant;
+            if (former == null) {
+                login.firstReadBy = account.readBy;
+            }
             Login.Grant next = new Login.Grant(row, login.match);
             if (login.isFoundByPassword() && (former == null || !former.hasHashAndRolesOf(next))) {
                 inUse.merge(
@@ -370,8 +385,12 @@ public final class Logins implements AutoCloseable {
 
     /** Revokes a login that was accepted before, or is external. Its will is then judged by what is left of its user, if that still has its password. */
     private void refuse(Login login, Verdict why) {
+        refuse(login, why, login.account == null ? User.MISSING : login.account.row);
+    }
+
+    private void refuse(Login login, Verdict why, User row) {
         Login.Listener listener = login.grant == null && !login.isExternal ? null : login.listener;
-        User row = login.account == null ? User.MISSING : login.account.row;
+
         if (listener != null && login.grant != null && login.grant.isBackedBy(row)) {
             login.rights = row.rights(login.user, login.clientId);
         } else if (listener != null) {

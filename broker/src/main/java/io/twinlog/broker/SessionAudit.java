@@ -159,11 +159,13 @@ public final class SessionAudit {
         return sample.filter(this::isListed).count() >= BATCH_ROWS / 2;
     }
 
+    /** A row from before a restore says nothing of the sessions that its backup lacks. */
     private boolean isListed(String clientId) {
         return broker.db()
                 .reads()
                 .get(table, with("client", clientId))
-                .filter(this::lists)
+                .filter(row ->
+                        lists(row) && !Sessions.isRestored(row, broker.db().clusterId()))
                 .isPresent();
     }
 

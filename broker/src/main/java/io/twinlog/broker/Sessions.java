@@ -25,6 +25,7 @@ import io.twinlog.registry.Claimant;
 import io.twinlog.registry.Operation;
 import io.twinlog.registry.Registration;
 import io.twinlog.registry.Registry;
+import io.twinlog.registry.Standing;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -54,12 +55,13 @@ final class Sessions {
     private static final int UNENTITLED_USER = 3;
 
     final long clusterId;
+    private final String table;
     private final Operation put;
     private final Operation delete;
 
     Sessions(Registry registry, String tables, long clusterId) {
         this.clusterId = clusterId;
-        String table = definition(tables).name();
+        this.table = definition(tables).name();
         put = registry.prepare((steps, claim) -> {
             Columns row = with("client", claim.clientId()).and("writer", claim.connection());
             for (int i = 0; i < COLUMNS.size(); i++) {
@@ -125,7 +127,7 @@ final class Sessions {
      */
     static Holders holdersIn(Row row, long clusterId) {
         Set<String> stale = items(row, "stale");
-        boolean isRestored = !Rows.has(row, "cluster") || row.getLong("cluster") != clusterId;
+        boolean isRestored = isRestored(row, clusterId);
         return new Holders(
                         items(row, "current"),
                         isRestored ? Set.of() : stale,
@@ -134,6 +136,10 @@ final class Sessions {
                         Moment.parse(Rows.text(row, "begunAt")).orElse(null),
                         Moment.parse(Rows.text(row, "endedAt")).orElse(null))
                 .withAll(isRestored ? stale : Set.of());
+    }
+
+    static boolean isRestored(Row row, long clusterId) {
+        return !Rows.has(row, "cluster") || row.getLong("cluster") != clusterId;
     }
 
     private static Set<String> items(Row row, String column) {
@@ -158,6 +164,22 @@ final class Sessions {
             row = row.and(COLUMNS.get(i), values.get(i));
         }
         return row;
+    }
+
+    /** For a connection that is back after its ID has seemed free, and would have kept a clean start out meanwhile. */
+    CompletableFuture<?> overrule(Twinlog db, String broker, Registration winner) {
+        Standing standing = winner.standing();
+        if (!winner.isLive()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        String user = Objects.requireNonNull(standing.claimant()).user();
+        return db.reads().getAsync(table, with("client", winner.clientId())).thenCompose(row -> {
+            Holders found = row.map(its -> holdersIn(its, clusterId)).orElse(Holders.NONE);
+            Holders next = found.afterOverruling(broker, user, new Moment(clusterId, standing.admittedAt()));
+            return next.equals(found)
+                    ? CompletableFuture.completedFuture(true)
+                    : write(winner, next).thenApply(written -> true);
+        });
     }
 
     CompletableFuture<Result> write(Registration owner, Holders holders) {

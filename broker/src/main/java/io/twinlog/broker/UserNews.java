@@ -2,7 +2,9 @@ package io.twinlog.broker;
 
 import io.twinlog.broker.policy.Policy;
 import io.twinlog.broker.policy.Subject;
+import io.twinlog.client.Row;
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.Version;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,13 +32,7 @@ final class UserNews {
     }
 
     TableWatch watch(Twinlog db, Users users) {
-        return new TableWatch(
-                db,
-                users.table(),
-                List.of(),
-                change -> logins.onChange(change.row().getString("name")),
-                this::onUsersThrough,
-                this::onMissedChanges);
+        return new TableWatch(db, users.table(), List.of(), this::onUser, this::onUsersThrough, this::onMissedChanges);
     }
 
     TableWatch watch(Twinlog db, Policies policies) {
@@ -50,6 +46,15 @@ final class UserNews {
                         policies.read(Optional.ofNullable(change.newRow()))),
                 this::onPoliciesThrough,
                 this::onMissedChanges);
+    }
+
+    private void onUser(WatchEvent.Change change) {
+        String user = change.row().getString("name");
+        Row row = change.newRow();
+        if (row == null || (Rows.has(row, "enabled") && !row.getBoolean("enabled"))) {
+            logins.onRemoval(user, change.version());
+        }
+        logins.onChange(user);
     }
 
     synchronized void onPolicy(Version version, Subject subject, Policy policy) {

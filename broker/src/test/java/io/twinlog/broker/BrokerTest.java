@@ -11,6 +11,7 @@ import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
 import io.twinlog.broker.policy.TopicPattern;
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -453,6 +455,137 @@ class BrokerTest {
 
         findsAStaleSession(broker("other"), true, false);
         assertThat(findsAStaleSession(home, false, true)).isTrue();
+    }
+
+    @Test
+    void aBrokerThatStartsAfterARestoreCountsAsHavingTheSessionsThatTheBackupLacks() throws Exception {
+        Set<String> lasting = new HashSet<>(Set.of("pump"));
+        Steps restored = new Steps();
+        for (int number = 0; number < 100; number++) {
+            lasting.add("valve" + number);
+            restored.put(
+                    tables + "_sessions",
+                    with("client", "valve" + number).and("current", "home").and("cluster", db.clusterId() + 1));
+        }
+        db.run(restored);
+
+        auditDuringACleanStart(broker("home"), lasting);
+
+        assertThat(findsAStaleSession(broker("home"), false, true)).isTrue();
+    }
+
+    @Test
+    void theSessionsOfRelease06KeepTheirMarksAndGetTheirUsers() {
+        String table = tables + "_sessions";
+        db.tables().drop(table);
+        db.tables().create(Sessions.definition(tables));
+        db.put(
+                table,
+                with("client", "pump")
+                        .and("current", "other")
+                        .and("stale", "home")
+                        .and("cluster", db.clusterId()));
+        Broker home = broker("home");
+
+        assertThat(findsAStaleSession(broker("other"), false, true)).isFalse();
+        assertThat(denial(admit(home, "pump", "bob"))).contains(Reason.ID_IN_USE);
+        assertThat(findsAStaleSession(home, false, true)).isTrue();
+        // A broker of that release does this at each start.
+        db.tables().create(Sessions.definition(tables));
+    }
+
+    @Test
+    void aCleanStartThatWaitedLongEndsNoSessionThatBeganMeanwhile() {
+        Broker slow = broker("slow");
+        Broker home = broker("home");
+        findsAStaleSession(home, false, true);
+
+        assertThat(slow.admit(new Request("pump", "ada", KEY, null, true, true, false), PATIENCE, why -> {}))
+                .failsWithin(PATIENCE)
+                .withThrowableThat()
+                .withMessageContaining("was delayed");
+
+        assertThat(findsAStaleSession(home, false, true)).isFalse();
+    }
+
+    @Test
+    void aUserThatWasDisabledForAMomentLosesItsConnections() {
+        Executor thread = Logins.newExecutor();
+        Broker broker = Broker.of(
+                        "b1",
+                        cluster.seatAddresses(),
+                        seats -> Twinlog.options(seats).timeout(PATIENCE))
+                .tables(tables)
+                .loginsOn(thread)
+                .open();
+        brokers.add(broker);
+        Client open = admit(broker, "pump", "ada").join();
+        CompletableFuture<Boolean> isBack = new CompletableFuture<>();
+        thread.execute(isBack::join);
+
+        for (boolean enabled : List.of(false, true)) {
+            Steps change = new Steps();
+            change.update(tables + "_users", with("name", "ada").and("enabled", enabled));
+            db.run(change);
+        }
+        isBack.complete(true);
+
+        assertThat(open.closed).succeedsWithin(PATIENCE).isEqualTo(Why.USER);
+    }
+
+    @Test
+    void aBrokerGoesOnAfterARestoreThoughItsFirstNewClientFails() {
+        AtomicInteger clients = new AtomicInteger();
+        Broker broker = Broker.of("b1", cluster.seatAddresses(), seats -> {
+                    if (clients.incrementAndGet() == 2) {
+                        throw new IllegalArgumentException("the token's file is missing");
+                    }
+                    return Twinlog.options(seats).timeout(PATIENCE);
+                })
+                .tables(tables)
+                .open();
+        brokers.add(broker);
+        broker.ready().join();
+
+        replaceTheClusterOf(broker);
+
+        assertThat(denial(admit(broker, "pump", "ada"))).isEmpty();
+    }
+
+    @Test
+    void aCleanStartThatOnlyFoundItsIdFreeEndsNoSessionOfTheConnectionThatOverrulesIt() {
+        Broker away = broker("home");
+        Connection first = away.admit(new Request("pump", "ada", KEY, null, false, false, true), why -> {})
+                .join();
+        away.abandon();
+        reset();
+        Broker other = broker("other");
+        Client rival = client(
+                        listener -> other.admit(new Request("pump", "ada", KEY, null, false, true, false), listener))
+                .join();
+        Broker back = broker("home");
+        Connection winner = back.resume(first.resumption(), why -> {}).join();
+        assertThat(rival.closed.join()).isEqualTo(Why.DISPLACED);
+        await(() -> db.get(tables + "_sessions", with("client", "pump"))
+                .orElseThrow()
+                .getString("stale")
+                .isEmpty());
+        winner.release().join();
+
+        assertThat(findsAStaleSession(back, false, true)).isFalse();
+    }
+
+    @Test
+    @KnownBug(journal = "a-client-that-fails-after-taking-its-id-has-displaced", failsWith = "who has the ID")
+    void aClientThatIsRefusedAfterItHasTakenItsIdLeavesItToTheOwner() {
+        Broker home = broker("home");
+        admit(home, "pump", "ada").join();
+        Connection refused = broker("other").connect(new Request("pump", "ada", KEY, null), why -> {});
+        refused.checked().thenCompose(checked -> refused.takeId()).join();
+
+        refused.release().join();
+
+        assertThat(home.owner("pump").join()).as("who has the ID").isPresent();
     }
 
     @Test

@@ -236,6 +236,44 @@ class LoginsTest {
         assertThat(changed.rights().roles()).contains("new");
     }
 
+    @Test
+    void aListenerThatThrowsSpoilsNoOtherLogin() {
+        Connection earlier = accepted();
+        Login.Listener broken = () -> {
+            throw new AssertionError("a broken listener");
+        };
+        logins.open("ada", KEY, "valve", broken).verdict.join();
+        Connection later = accepted();
+
+        change(User.DISABLED);
+        assertThat(earlier.revoked.thenCompose(revoked -> later.revoked)).succeedsWithin(Duration.ofMinutes(1));
+        change(user(HASH, "devices"));
+        accepted();
+    }
+
+    @Test
+    void theDeadlineOfOneRehashDoesNotJudgeTheNext() throws Exception {
+        logins.close();
+        Duration deadline = Duration.ofSeconds(2);
+        logins = new Logins(
+                this::read,
+                () -> Version.ZERO,
+                new PasswordChecks(Executors.newSingleThreadExecutor(Logins::newThread), blockedPool()),
+                changed -> {},
+                new Logins.Times(NEVER, deadline, NEVER),
+                Logins.newExecutor());
+        Connection open = accepted();
+        change(user(PasswordHash.of(KEY, 2), "devices", "rehashed"));
+        Waiting.until(() -> open.login.roles().orElse(Set.of()).size() != 1, NEVER);
+        Thread.sleep(deadline.toMillis() / 4);
+
+        long secondRehash = System.nanoTime();
+        change(user(PasswordHash.of(KEY, 20_000), "devices", "rehashed"));
+        open.revoked.join();
+
+        assertThat(Duration.ofNanos(System.nanoTime() - secondRehash)).isGreaterThanOrEqualTo(deadline);
+    }
+
     private void deleteOrReplaceEveryUser() {
         rows.replaceAll((name, row) -> name.hashCode() % 2 == 0 ? User.MISSING : user(OTHER_HASH));
     }

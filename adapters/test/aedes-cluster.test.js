@@ -1,0 +1,64 @@
+import assert from "node:assert/strict";
+import { createServer } from "node:net";
+import { after, before, describe, test } from "node:test";
+import { promisify } from "node:util";
+import { Aedes } from "aedes";
+import { useTwinlog } from "../aedes/src/index.js";
+import { freePort, Site, until } from "./harness.js";
+
+describe("In a cluster of Aedes brokers", { timeout: 600_000 }, () => {
+  const site = new Site();
+  /** @type {(() => unknown)[]} */
+  const stops = [];
+
+  /**
+   * @param {string | undefined} agent
+   * @param {import("aedes").AedesOptions} options
+   */
+  async function startBroker(agent, options = {}) {
+    const broker = await Aedes.createBroker(options);
+    if (agent) await useTwinlog(broker, { socket: site.socketOf(agent), timeoutMs: 120_000 }).ready;
+    const port = await freePort();
+    const server = createServer((socket) => broker.handle(socket)).listen(port, "127.0.0.1");
+    stops.push(() => [broker, server].forEach((each) => each.close()));
+    return Object.assign(/** @type {any} */ (broker), { port });
+  }
+
+  before(async () => {
+    await site.up(1);
+    await Promise.all(["east", "west"].map((name) => site.startAgent(name)));
+    await site.twinlog("users add ada", "key");
+  });
+
+  after(() => {
+    stops.forEach((stop) => stop());
+    return site.close();
+  });
+
+  test("late word of the loser does not close the winner, but a broker without the adapter does", async () => {
+    const east = await startBroker("east");
+    const [west, plain] = [await startBroker("west", { mq: east.mq }), await startBroker(undefined, { mq: east.mq })];
+    await site.connectPatiently(west.port, "pump");
+    const winner = await site.connectPatiently(east.port, "pump");
+    await promisify(west.publish.bind(west))({ topic: `$SYS/${west.id}/new/clients`, payload: Buffer.from("pump") });
+    assert.equal(east.clients.pump?.closed, false);
+    await site.connect(plain.port, "pump");
+    await until(() => !winner.connected);
+  });
+
+  test("a dead broker's will on a topic that is now denied is dropped, with no error", async () => {
+    const broker = await startBroker("east", { heartbeatInterval: 25 });
+    /** @type {string[]} */
+    const mishaps = [];
+    broker.on("error", (/** @type {Error} */ error) => mishaps.push(error.message));
+    broker.on("publish", (/** @type {{ topic: string }} */ { topic }) => topic === "status" && mishaps.push(topic));
+    await site.twinlog("permissions deny status --publish --all");
+    await site.connectPatiently(broker.port, "valve");
+    const will = { topic: "status", payload: Buffer.from("gone"), qos: 0 };
+    const wills = [{ ...will, clientId: "valve", brokerId: "dead" }];
+    broker.persistence.streamWill = () => wills.map((each) => ({ ...each }));
+    broker.persistence.delWill = async () => wills.pop();
+    await until(() => wills.length === 0 || mishaps.length > 0);
+    assert.deepEqual(mishaps, []);
+  });
+});
