@@ -54,6 +54,10 @@ public final class DiskReporter {
         return trust.testimony(image == null ? 0 : image.ballot().term());
     }
 
+    public boolean restored() {
+        return trust.restored();
+    }
+
     public Vouching vouching(boolean led) {
         DiskMember member = replica.startedMember();
         boolean bounded = !led && context.epochAbove() != 0;

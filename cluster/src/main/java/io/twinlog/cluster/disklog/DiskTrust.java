@@ -8,6 +8,7 @@ import io.twinlog.cluster.messages.DiskTestimony;
 import io.twinlog.cluster.messages.DiskTestimony.Trust;
 import io.twinlog.cluster.messages.NodeReport;
 import io.twinlog.ports.Coverage;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.NodeLog;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
@@ -92,6 +93,11 @@ public final class DiskTrust {
     /** Whether a barred disk's files must outlast its rebuilding. */
     boolean mayHoldTheOnlyCopy() {
         return forked() || wasAhead;
+    }
+
+    /** Whether the other seats are told that the cluster may go on from this old disk. */
+    boolean restored() {
+        return trust == Trust.OLD && (declaredOld || !barred()) && context.levels.current() >= FeatureLevel.RELEASE_0_7;
     }
 
     boolean inDoubt() {
@@ -348,6 +354,6 @@ public final class DiskTrust {
     }
 
     private RecoveryQuorum hear(BootCheck boot, RaftLog log) {
-        return new RecoveryQuorum(context, peers, boot, log, trust, declaredLost.get(), up.getAsBoolean());
+        return new RecoveryQuorum(context, peers, boot, log, trust, declaredLost.get(), up.getAsBoolean(), restored());
     }
 }

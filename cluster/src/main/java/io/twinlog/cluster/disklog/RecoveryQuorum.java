@@ -35,7 +35,8 @@ final class RecoveryQuorum {
             Trust trust,
             boolean leads,
             Boots boots,
-            List<Sighting> sightings) {
+            List<Sighting> sightings,
+            boolean restored) {
         static Log of(Peer peer) {
             DiskReport disk = peer.report().disk();
             return new Log(
@@ -45,7 +46,8 @@ final class RecoveryQuorum {
                     peer.report().diskTestimony().trust(),
                     peer.standing().leadsDisk(),
                     disk.boots(),
-                    disk.sightings());
+                    disk.sightings(),
+                    peer.report().diskRestored());
         }
 
         /** Whether it saw a start of the other disk which that one does not record, and so is the later state. */
@@ -67,6 +69,9 @@ final class RecoveryQuorum {
 
     private final Predicate<Peer> knowsOurBoot;
     private final List<String> declaredLost;
+    /** Whether an operator has declared any seat lost, even if that cannot be heeded yet. */
+    private final boolean hasDeclaration;
+
     private final boolean selfUp;
     /** The peers that have read their disks, and have answered since every process that we hear was started. */
     private final List<Peer> answering;
@@ -80,10 +85,12 @@ final class RecoveryQuorum {
             RaftLog log,
             Trust trust,
             List<String> declaredHere,
-            boolean selfUp) {
+            boolean selfUp,
+            boolean restored) {
         this.context = context;
         this.seats = peers.seatsNotRemoved();
-        this.own = new Log(boot.disk, log.last(), log.configuration(), trust, false, boot.boots, boot.sightings);
+        this.own =
+                new Log(boot.disk, log.last(), log.configuration(), trust, false, boot.boots, boot.sightings, restored);
         this.amongStrangers = boot.amongStrangers;
         this.knowsOurBoot = peer -> trust != Trust.SOUND || boot.isAnsweredBy(peer);
         // A leader that has restarted may have committed, after an earlier answer, an entry that it no longer holds.
@@ -98,6 +105,7 @@ final class RecoveryQuorum {
                                 .flatMap(peer -> peer.report().diskTestimony().declaredLost().stream()))
                 .toList();
         this.selfUp = selfUp;
+        this.hasDeclaration = !declared.isEmpty();
         this.answering = fresh.stream()
                 .filter(peer -> peer.standing().diskPhase() != DiskPhase.OPENING)
                 .filter(peer -> !(stalled(peer) && declared.contains(peer.seat)))
@@ -308,12 +316,14 @@ final class RecoveryQuorum {
                 && oldDisksAhead().noneMatch(this::prevails);
     }
 
+    /** Only on an operator's word. Without that the others go on, and the old disk keeps its files. */
     private boolean prevails(Log old) {
         List<Member> later = logs(trust -> trust == Trust.SOUND).stream()
                 .filter(sound -> sound.postdates(old))
                 .map(Log::disk)
                 .toList();
-        return old.voters().contains(old.disk())
+        return (old.restored() || hasDeclaration)
+                && old.voters().contains(old.disk())
                 && canElect(old.voters())
                 && !overlapsEveryMajority(later, old.voters().voters());
     }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskRefuses whether its disk is full or hung, and has not been found to take writes again
  * @param silence its setting for a leader's silence, in nanoseconds
  * @param strangers the seats in its settings that its configuration lacks, and that may have been added since
+ * @param diskRestored whether the operator lets the cluster go on from its old disk. It belongs to feature level 6
  */
 public record NodeReport(
         @Nullable BootstrapConfig bootstrapConfig,
@@ -34,7 +35,8 @@ public record NodeReport(
         Departure departure,
         boolean diskRefuses,
         long silence,
-        List<String> strangers) {
+        List<String> strangers,
+        boolean diskRestored) {
 
     public byte[] encode() {
         ByteSink out = new ByteSink(2048);
@@ -50,14 +52,18 @@ public record NodeReport(
         diskTestimony.write(out);
         out.writeVarLong(tableLimitBytes).writeString(rack);
         vouching.write(out);
-        if (departure != Departure.NONE || diskRefuses || ToldSilence.takesRoom(silence) || !strangers.isEmpty()) {
+        boolean inFull = diskRestored || !strangers.isEmpty();
+        if (departure != Departure.NONE || diskRefuses || ToldSilence.takesRoom(silence) || inFull) {
             out.writeByte(departure.ordinal()).writeBoolean(diskRefuses);
-            if (strangers.isEmpty()) {
+            if (!inFull) {
                 ToldSilence.write(silence, out);
             } else {
                 ToldSilence.writeInFull(silence, out);
                 out.writeList(strangers, (seat, sink) -> sink.writeString(seat));
             }
+        }
+        if (diskRestored) {
+            out.writeBoolean(true);
         }
         return out.toByteArray();
     }
@@ -109,6 +115,7 @@ public record NodeReport(
                 in.hasRemaining() ? in.readEnum(Departure.values()) : Departure.NONE,
                 in.hasRemaining() && in.readBoolean(),
                 ToldSilence.read(in),
-                in.hasRemaining() ? in.readList(ByteSource::readString) : List.of());
+                in.hasRemaining() ? in.readList(ByteSource::readString) : List.of(),
+                in.hasRemaining() && in.readBoolean());
     }
 }

@@ -346,7 +346,8 @@ final class SeatedNode implements Participant {
                 stopGuard.departure(),
                 disk.refuses(),
                 context.intervals.silence(),
-                disk.strangers());
+                disk.strangers(),
+                disk.reporter.restored());
     }
 
     private Testimony testimony() {

@@ -87,7 +87,8 @@ class WitnessTest {
                 Departure.NONE,
                 false,
                 context.intervals.silence(),
-                List.of());
+                List.of(),
+                false);
         Beacon beacon = new Beacon(
                 "b:1", "a", process, 0, context.process.id(), Long.MAX_VALUE, 0, new byte[0], Lineage.UNKNOWN);
         assertThat(peers.get(OUTVOTED.seat()).take(beacon, report)).isTrue();

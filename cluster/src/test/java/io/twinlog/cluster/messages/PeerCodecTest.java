@@ -136,7 +136,8 @@ class PeerCodecTest {
                 Departure.CLAIMED,
                 true,
                 5_000_000_000L,
-                List.of("n4"));
+                List.of("n4"),
+                true);
     }
 
     private static List<PeerMessage> messages() {
