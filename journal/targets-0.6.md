@@ -89,7 +89,7 @@ Another 4,855 lines moved to the test tools, so the rest has grown by about 16,0
 
 ## Known weaknesses
 
-The [known issues](../docs/known-issues.md) have those that a user can meet. These are the others, and the largest.
+The [known issues](../README.md#known-issues) have those that a user can meet. These are the others, and the largest.
 
 - **A busy disk row drains slowly after an outage.** It is the likely cause of every scenario that failed at full size.
 - **The gain is for small nodes.** With all nine sharing 32 cores, the peak is no higher than before. Disk commits take about 10 ms longer at the 99th percentile.

@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says how a bug was found, what caused it, and which test shows it. What is left of a bug that is open or partly fixed is in the [known issues](../../docs/known-issues.md).
+Each file says how a bug was found, what caused it, and which test shows it. What is left of a bug that is open or partly fixed is in the [known issues](../../README.md#known-issues).
 
 | bug | state |
 | --- | --- |
