@@ -116,6 +116,9 @@ final class ChangeFeed implements Watch.Source {
                             Math.max(0, askedAt + PERIOD - calls.timing().now()), this::poll);
         } else if (!stopped) {
             whenDone(reader.readPage(until), page -> {
+                if (page.endsBeforeTheLog()) {
+                    throw TwinlogException.of(ErrorCode.UNAVAILABLE, "a reset has overtaken the read");
+                }
                 reader.deliver(page, () -> {
                     awaitsListener = false;
                     goOn(reader.through.compareTo(until) < 0, until, askedAt);

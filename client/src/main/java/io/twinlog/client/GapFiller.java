@@ -32,6 +32,9 @@ final class GapFiller implements Subscription.Listener {
     private final Deque<Runnable> held = new ArrayDeque<>();
 
     private volatile @Nullable Version fillingUntil;
+    /** The end of the held changes that have been dropped, while that goes on. The listener has yet to get past them. */
+    private @Nullable Version droppedThrough;
+
     private int failures;
     private boolean ended;
 
@@ -97,7 +100,10 @@ final class GapFiller implements Subscription.Listener {
     }
 
     private void pass(Reply.Changes batch, Schema names, Decoding shared, Runnable finished) {
-        if (cutShort || isPassed(batch.through())) {
+        if (droppedThrough != null) {
+            droppedThrough = batch.through();
+        }
+        if (cutShort || droppedThrough != null || isPassed(batch.through())) {
             finished.run();
             return;
         }
@@ -119,6 +125,7 @@ final class GapFiller implements Subscription.Listener {
     @Override
     public void onReset(Version start) {
         inTurn(() -> {
+            droppedThrough = null;
             long epoch = reader.through.epoch();
             if (epoch > 0 && start.epoch() > epoch && isInChangeLog()) {
                 fill(start);
@@ -199,6 +206,7 @@ final class GapFiller implements Subscription.Listener {
     }
 
     private void fill(Version until) {
+        droppedThrough = null;
         if (ended) {
             skipTo(until);
             return;
@@ -233,7 +241,9 @@ final class GapFiller implements Subscription.Listener {
             return;
         }
         mayBeDropped = false;
-        if (page.isGap()) {
+        if (page.endsBeforeTheLog()) {
+            awaitReset(until);
+        } else if (page.isGap()) {
             reader.take(page);
             onDelivered(until, true);
         } else {
@@ -241,9 +251,25 @@ final class GapFiller implements Subscription.Listener {
         }
     }
 
+    /** One gap will reach to the new epoch. The changes before it must go now, or the subscription may stay paused. */
+    private void awaitReset(Version until) {
+        droppedThrough = until;
+        release();
+        Version further = droppedThrough;
+        droppedThrough = null;
+        if (further != null) {
+            readLater(further);
+        }
+    }
+
+    private void readLater(Version until) {
+        fillingUntil = until;
+        reader.calls.driver().schedule(reader.calls.timing().backoff(failures++), () -> readPage(until));
+    }
+
     private void onFailure(Version until, Throwable error) {
         if (ChangeFeed.isPassing(error)) {
-            reader.calls.driver().schedule(reader.calls.timing().backoff(failures++), () -> readPage(until));
+            readLater(until);
         } else if (error instanceof TwinlogException.Closed) {
             end(ClientCore.CLOSURE);
         } else if (error instanceof TwinlogException refusal && OF_THE_CALLER.contains(refusal.code())) {

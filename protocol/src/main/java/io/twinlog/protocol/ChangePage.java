@@ -23,6 +23,11 @@ public record ChangePage(
                 .sum();
     }
 
+    /** Whether it is a gap that ends in an epoch which the log has left behind, so that no watch can go on from there. */
+    public boolean endsBeforeTheLog() {
+        return isGap && seen.history().epoch() != through.epoch();
+    }
+
     public static ChangePage gapThrough(Version version, HistoryPosition seen) {
         return new ChangePage(true, version, 0, 0, seen, List.of());
     }

@@ -44,10 +44,14 @@ class ChangeLogTest extends EngineScenario {
     private final class Heard implements Consumer<WatchEvent> {
         final List<WatchEvent.Change> changes = new ArrayList<>();
         private final List<String> words = new ArrayList<>();
+        final List<Version> gaps = new ArrayList<>();
         Version throughBeforeAnyChange = Version.ZERO;
 
         @Override
         public void accept(WatchEvent event) {
+            if (event instanceof WatchEvent.Gap gap) {
+                gaps.add(gap.resumesAfter());
+            }
             if (event instanceof WatchEvent.Changes batch) {
                 changes.addAll(batch.changes());
                 throughBeforeAnyChange = changes.isEmpty() ? batch.through() : throughBeforeAnyChange;
@@ -401,6 +405,35 @@ class ChangeLogTest extends EngineScenario {
         cluster.awaitReady(cluster.nodes());
         write("new", DISK);
         assertThat(heard.words()).containsExactly("lost", "Gap", "Reset", "new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReadThatAnEraOvertakesGetsNoGapOfItsOwn(boolean ofSeveralTables) {
+        create(counters(diskTable(OTHER)));
+        Version start = write("before", DISK);
+        restartInTurn();
+        Heard several = watch(db, null, DISK, OTHER);
+        cluster.runFor(SECOND);
+        write("a", DISK);
+        hangFlushes(FOR_EVER);
+        Heard heard = ofSeveralTables ? several : watch(db, start, DISK);
+        cluster.runFor(200 * MILLISECOND);
+        write("later", MEMORY);
+        cluster.runFor(500 * MILLISECOND);
+
+        cluster.nodes().forEach(SimulatedNode::cutPower);
+        hangFlushes(0);
+        cluster.nodes().forEach(OldCopies::startRestored);
+        cluster.awaitReady(cluster.nodes());
+        cluster.runFor(3 * SECOND);
+        long era = write("new", DISK).epoch();
+
+        assertThat(heard.words())
+                .startsWith("Gap", "Reset")
+                .containsOnlyOnce("Reset")
+                .endsWith("new");
+        assertThat(heard.gaps).extracting(Version::epoch).containsOnly(era);
     }
 
     private void bootInSecretFrom(List<Runnable> snapshots) {
