@@ -30,6 +30,7 @@
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>deploy/**</include>
         <include>adapters/aedes/*.*</include>
         <include>adapters/aedes/src/**</include>

@@ -9,6 +9,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Scan;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
@@ -111,6 +112,23 @@ class SecretSnapshotsTest {
         all.forEach(SimulatedNode::cutPower);
         snapshots.forEach(Runnable::run);
         cluster.runFor(SECOND);
+        all.forEach(SimulatedNode::start);
+
+        cluster.awaitReady(all);
+        assertThat(epoch()).as("the epoch after the brief one").isGreaterThan(seen);
+    }
+
+    @Test
+    @KnownBug(journal = "epochs-after-secret-snapshots", failsWith = "the epoch after the brief one")
+    void theEpochRisesPastOneThatLastedUnderASecond() {
+        startAndTakeSnapshots(3);
+        all.forEach(SimulatedNode::kill);
+        all.forEach(SimulatedNode::start);
+        cluster.awaitReady(all);
+        long seen = epoch();
+
+        all.forEach(SimulatedNode::cutPower);
+        snapshots.forEach(Runnable::run);
         all.forEach(SimulatedNode::start);
 
         cluster.awaitReady(all);

@@ -41,7 +41,7 @@ public final class Site implements AutoCloseable {
             flags.add(SHORT_DISK_LOG);
             String faultyDisk = new AgentDisks().jvmFlag(Disks.faultFile(this.folder, spec.name()));
             specs.add((network == null ? spec.withFlags(flags) : onHost(spec, network, flags))
-                    .withJvmFlags(List.of(faultyDisk)));
+                    .withJvmFlags(List.of(faultyDisk, "-ea:io.twinlog...")));
         }
         security = tls ? LocalSecurity.create(this.folder, hostNames(), CLOCK_ERROR) : null;
         if (security != null) {

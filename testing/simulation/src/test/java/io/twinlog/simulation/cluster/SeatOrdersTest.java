@@ -123,6 +123,21 @@ class SeatOrdersTest {
     }
 
     @Test
+    void oneOrderAfterAnotherEndsTheWaitForTwoSeatsThatHaveMoved() {
+        ToyCluster all = ToyCluster.running(1, 5);
+        ToyNode first = all.nodes.getFirst();
+        List<Seat> before = ToyCluster.seats(all.nodes);
+        all.nodes.forEach(ToyNode::cutPower);
+        List<Seat> moved = List.of(moveWithItsDisks(all, 3, before), moveWithItsDisks(all, 4, before));
+        all.nodes.forEach(ToyNode::start);
+        all.world.runFor(5 * SECOND);
+
+        moved.forEach(seat -> replace(all, first, seat));
+
+        all.awaitReady(all.nodes.subList(0, 3));
+    }
+
+    @Test
     void aMoveAndThenADeclarationEndTheWaitForAMovedSeatAndADeadOne() {
         ToyCluster all = ToyCluster.running(1, 3);
         ToyNode first = all.nodes.getFirst();

@@ -9,6 +9,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
@@ -16,6 +17,7 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
 import io.twinlog.ports.Coverage;
 import io.twinlog.protocol.ColumnType;
+import io.twinlog.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -79,6 +81,7 @@ class CollapseTest extends EngineScenario {
     private int open;
     private int answered;
     private int failed;
+    private int unknown;
     private long slowestNanos;
 
     /** Only calls that were made from then on count as failed or slow. */
@@ -118,6 +121,22 @@ class CollapseTest extends EngineScenario {
         "TRANSACTIONS,4000"
     })
     void nearlyThePeakIsAnsweredAndAllIsNormalTwoSecondsLater(Kind offered, int timeoutMs) {
+        assertThat(shareOfThePeakInOverload(offered, timeoutMs))
+                .as("the share of the peak")
+                .isGreaterThan(0.9);
+    }
+
+    @Test
+    @KnownBug(journal = "wide-commits-outlast-short-timeouts", failsWith = "unknown outcomes")
+    void soItIsWithWideDiskWritesAndShortTimeouts() {
+        double share = shareOfThePeakInOverload(Kind.WIDE_DISK_WRITES, 300);
+
+        assertThat(unknown).as("unknown outcomes").isZero();
+        assertThat(share).as("the share of the peak").isGreaterThan(0.9);
+    }
+
+    /** Also checks that all is normal afterwards. */
+    private double shareOfThePeakInOverload(Kind offered, int timeoutMs) {
         kind = offered;
         if (kind == Kind.BULK_DISK_WRITES || kind.isCold()) {
             create(diskTable(PAIRS).key("id", ColumnType.STRING).key("number", ColumnType.INT64));
@@ -142,11 +161,11 @@ class CollapseTest extends EngineScenario {
         offer(peak / 3, 1);
         cluster.await("the last answers", () -> open == 0);
 
-        assertThat(share).as("the share of the peak").isGreaterThan(0.9);
         assertThat(slowestInOverload).as("the slowest call").isLessThan((timeoutMs + 30) * MILLISECOND);
         assertThat(failed).as("failures afterwards").isZero();
         assertThat(slowestNanos).as("the slowest call afterwards").isLessThan(200 * MILLISECOND);
         assertThat(cluster.world().trace().count(Coverage.MEMORY_COPY_BEGUN)).isEqualTo(copies);
+        return share;
     }
 
     /** They are more than the node has room to keep waiting. */
@@ -250,6 +269,7 @@ class CollapseTest extends EngineScenario {
         var _ = call.whenComplete((_, error) -> {
             open--;
             answered += error == null ? 1 : 0;
+            unknown += String.valueOf(error).contains(ErrorCode.UNKNOWN_OUTCOME.label()) ? 1 : 0;
             if (start >= countedFrom) {
                 failed += error == null ? 0 : 1;
                 slowestNanos = Math.max(slowestNanos, cluster.world().now() - start);
