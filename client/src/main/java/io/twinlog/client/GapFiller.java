@@ -157,6 +157,11 @@ final class GapFiller implements Subscription.Listener {
     }
 
     @Override
+    public void onDropped(Version at) {
+        next.onDropped(at);
+    }
+
+    @Override
     public void onEnded(Reply.Failed why) {
         if (ended) {
             return;

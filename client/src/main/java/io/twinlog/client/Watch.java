@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +42,7 @@ public final class Watch implements AutoCloseable {
     private final Consumer<WatchEvent> listener;
     private final Source source;
     private final CompletableFuture<Watch> started;
+    private volatile @Nullable Version droppedAt;
     private volatile Version start = Version.ZERO;
     private volatile boolean closed;
 
@@ -117,6 +119,11 @@ public final class Watch implements AutoCloseable {
     /** Whether it waits for listeners, its own or others, to finish with earlier changes. */
     public boolean isPaused() {
         return !closed && source.isPaused();
+    }
+
+    /** The version at which its table was dropped, if the watch has followed it up to there. */
+    public Optional<Version> droppedAt() {
+        return Optional.ofNullable(droppedAt);
     }
 
     /** The listener gets no more events, except one that it may be handling now. */
@@ -228,6 +235,11 @@ public final class Watch implements AutoCloseable {
         @Override
         public void onGap(Version resumesAfter) {
             mailbox.execute(() -> tell(new WatchEvent.Gap(resumesAfter)));
+        }
+
+        @Override
+        public void onDropped(Version at) {
+            droppedAt = at;
         }
 
         @Override

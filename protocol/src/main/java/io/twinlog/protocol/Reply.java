@@ -143,7 +143,7 @@ public sealed interface Reply {
         }
     }
 
-    /** A watch is over. The version is the node's own at that moment. */
+    /** A watch is over. The version is that of its table's drop, or else the node's own at that moment. */
     record WatchEnded(long sequence, WatchEnd why, Version version) implements Reply {}
 
     enum WatchEnd {

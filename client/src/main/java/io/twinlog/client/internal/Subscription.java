@@ -37,6 +37,9 @@ public final class Subscription {
         /** Changes up to this version were missed, and the stream goes on after it. */
         void onGap(Version resumesAfter);
 
+        /** Comes just before the end, if the version of the drop is known. */
+        default void onDropped(Version at) {}
+
         /** Nothing follows. */
         void onEnded(Reply.Failed why);
     }

@@ -363,6 +363,9 @@ public final class WatchRouter {
         if (ended.why() == Reply.WatchEnd.UNAVAILABLE || nodeIsBehind) {
             leaveNode(watch, "the node no longer follows the log");
         } else if (ended.why() == Reply.WatchEnd.TABLE_DROPPED) {
+            if (new Version(at.epoch(), at.position() - 1).equals(watch.after)) {
+                watch.listener.onDropped(at);
+            }
             endAsDropped(watch);
         } else if (ended.why() == Reply.WatchEnd.GAP && worthAskingAnother(watch)) {
             watch.gapsInARow++;

@@ -6,6 +6,7 @@ import io.twinlog.protocol.ChangePage;
 import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Redaction;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
@@ -20,6 +21,7 @@ import io.twinlog.transactions.state.RedoPage;
 import io.twinlog.transactions.state.RedoRecord;
 import io.twinlog.transactions.state.TableWrites;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -127,8 +129,8 @@ final class ChangeLogSlice {
     }
 
     /** For a slice of all tables. */
-    RedoPage forBackup(ChangeLog log, long expiryMillis) {
-        if (rows.contains(Optional.<byte[]>empty())) {
+    RedoPage forBackup(ChangeLog log, Schema schema, long expiryMillis) {
+        if (rows.contains(Optional.<byte[]>empty()) || hasUnawaitedDroppedValues(log, schema)) {
             return new RedoPage(true, through, log.head(), 0, List.of());
         }
         Iterator<Optional<byte[]>> stored = rows.iterator();
@@ -195,5 +197,23 @@ final class ChangeLogSlice {
                         commit.position().timeMillis(),
                         0)));
         return Delivery.redacted(changes, latest, schema);
+    }
+
+    /** Checksums keep a backup's rows from being redacted, so those values go only to a follower that had begun by then. */
+    private boolean hasUnawaitedDroppedValues(ChangeLog log, Schema schema) {
+        boolean[] found = {false};
+        for (int i = 0; i < writes.size() && !found[0]; i++) {
+            Table table = schema.withId(writes.get(i).tableId);
+            if (table != null
+                    && Redaction.isNeededFor(table)
+                    && !log.backups().awaits(writes.get(i).commit.version())) {
+                TableWrites.forEach(
+                        rows.get(i).orElseThrow(),
+                        new byte[0],
+                        (_, _, row) -> found[0] |=
+                                row != null && !Arrays.equals(row, Redaction.apply(table, row, schema, _ -> true)));
+            }
+        }
+        return found[0];
     }
 }

@@ -239,7 +239,9 @@ public final class ChangeReads {
                 throw ErrorCode.UNAVAILABLE.failure(withheld);
             }
             long expiryMillis = memory.get().expiryClock().notedMillis();
-            succeed(call, slice.forBackup(disk.changeLog(), expiryMillis).encode());
+            succeed(
+                    call,
+                    slice.forBackup(disk.changeLog(), schema(), expiryMillis).encode());
             return;
         }
         byte[] prefix = Keys.encodePrefix(tablesOf(command).getFirst(), command.prefix());

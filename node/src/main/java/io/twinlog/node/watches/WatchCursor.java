@@ -24,6 +24,8 @@ final class WatchCursor {
         void send(List<WatchStream> watches, List<Reply.Change> changes, long through);
 
         void end(WatchStream watch, Reply.WatchEnd why);
+
+        void endAsDropped(WatchStream watch, long position);
     }
 
     private static final class Batch {
@@ -134,7 +136,7 @@ final class WatchCursor {
         }
         for (WatchStream watch : watches()) {
             if (watch.table.name().equals(alteration.droppedTable()) && alteration.position() > watch.position) {
-                output.end(watch, Reply.WatchEnd.TABLE_DROPPED);
+                output.endAsDropped(watch, alteration.position());
             }
         }
     }

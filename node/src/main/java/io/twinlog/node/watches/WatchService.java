@@ -282,6 +282,16 @@ public final class WatchService implements AutoCloseable {
             delivery.send(watches, changes, new Version(applied.epoch(), through));
         }
 
+        /** The progress lets a client tell this version from that of a node of release 0.6, which may be later. */
+        @Override
+        public void endAsDropped(WatchStream watch, long position) {
+            cancel(watch.connection, watch.sequence);
+            watch.connection.send(new Reply.Changes(
+                    watch.sequence, watch.table.id(), List.of(), new Version(applied.epoch(), position - 1)));
+            watch.connection.send(new Reply.WatchEnded(
+                    watch.sequence, Reply.WatchEnd.TABLE_DROPPED, new Version(applied.epoch(), position)));
+        }
+
         @Override
         public void end(WatchStream watch, Reply.WatchEnd why) {
             WatchService.this.end(watch, why);

@@ -184,7 +184,7 @@ public final class WatchLines implements AutoCloseable {
             case WatchEvent.Ended ended -> {
                 String type = ended.cause().code() == ErrorCode.NO_SUCH_TABLE ? "dropped" : "error";
                 String message = ended.cause().detail();
-                writeLine(type, through, _ -> out.writeStringField("message", message), out);
+                writeLine(type, watch.droppedAt().orElse(through), _ -> out.writeStringField("message", message), out);
             }
         }
     }

@@ -1,0 +1,45 @@
+package io.twinlog.simulation.engine;
+
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Watch;
+import io.twinlog.protocol.TableChange;
+import io.twinlog.protocol.Version;
+import io.twinlog.transactions.state.BackupProgress;
+import io.twinlog.transactions.state.RedoPage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a backup may read of a drop, and what an operator needs to undo one. */
+class DropsAndBackupsTest extends EngineScenario {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDroppedColumnsValuesGoOnlyToABackupThatHadBegun(boolean hadBegun) {
+        Version start = await(increment(db, "a", DISK)).version();
+        if (hadBegun) {
+            assertThat(manager().node().engine().reportBackup(new BackupProgress(start, 0, 0)))
+                    .isTrue();
+        }
+        run(steps -> steps.put(DISK, id("secret").and("data", new byte[] {42})));
+        Version dropped = await(db.tables().changeAsync(DISK, TableChange.NONE.drop("data")));
+        cluster.runFor(SECOND);
+        assertThat(RedoPage.decode(await(db.readChangeLogAsync(start, dropped))).records())
+                .hasSize(hadBegun ? 2 : 0);
+    }
+
+    @Test
+    void aWatchLearnsTheVersionOfItsTablesDrop() {
+        Version start = await(increment(db, "a", DISK)).version();
+        Watch live = await(db.watchAsync(DISK, List.of(), start, _ -> {}));
+        await(increment(db, "b", DISK));
+        Version dropped = await(db.tables().dropAsync(DISK));
+        await(increment(db, "c", MEMORY));
+        Watch late = await(db.watchAsync(DISK, List.of(), start, _ -> {}));
+        cluster.runFor(SECOND);
+        assertThat(live.droppedAt()).contains(dropped);
+        assertThat(late.droppedAt()).contains(dropped);
+    }
+}
