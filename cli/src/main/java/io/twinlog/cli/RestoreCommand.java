@@ -14,11 +14,12 @@ import io.twinlog.server.storage.Restore;
 import io.twinlog.server.storage.RestoreSource;
 import io.twinlog.server.storage.RestoredTables;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,6 +41,8 @@ import picocli.CommandLine.Spec;
             "Or copy one table of a backup into a running cluster, with --table, --as and --connect."
         })
 public final class RestoreCommand implements Callable<Integer> {
+    private static final int MOST_TRIES_TO_STOP = 200;
+
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
@@ -131,7 +134,8 @@ public final class RestoreCommand implements Callable<Integer> {
         try (Twinlog db = client.connect();
                 TableRestore restore = new TableRestore(db, as)) {
             Path folder = Files.createTempDirectory("twinlog-restore");
-            Thread onSignal = new Thread(() -> tidy(restore, folder));
+            CountDownLatch ended = new CountDownLatch(1);
+            Thread onSignal = new Thread(() -> stop(restore, folder, ended));
             Runtime.getRuntime().addShutdownHook(onSignal);
             try {
                 var _ = fill(folder, source);
@@ -139,18 +143,33 @@ public final class RestoreCommand implements Callable<Integer> {
                     return restore.copy(tables, name, source.expiryMillis());
                 }
             } finally {
-                tidy(restore, folder);
+                try {
+                    delete(folder);
+                } finally {
+                    ended.countDown();
+                }
             }
         }
     }
 
-    private static synchronized void tidy(TableRestore restore, Path folder) {
+    /** The restore may still be making files. It fails once they go, and then deletes the rest itself. */
+    private static void stop(TableRestore restore, Path folder, CountDownLatch ended) {
         restore.close();
         try {
-            Folders.delete(folder);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            for (int tries = 0; tries < MOST_TRIES_TO_STOP && !ended.await(100, TimeUnit.MILLISECONDS); tries++) {
+                try {
+                    delete(folder);
+                } catch (IOException _) {
+                    // It has just made or renamed one.
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         }
+    }
+
+    private static synchronized void delete(Path folder) throws IOException {
+        Folders.delete(folder);
     }
 
     private void say(String text) {

@@ -4,6 +4,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.launcher.command.Progress;
 import io.twinlog.protocol.Column;
+import io.twinlog.protocol.Drafts;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Index;
@@ -22,12 +23,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
-/** Copies one table of a backup into a new table of a running cluster. Unless that succeeds, closing drops the new table. */
+/** Copies one table of a backup into a running cluster, where it gets its name once it is whole. Until then, closing drops it. */
 public final class TableRestore implements AutoCloseable {
     private final Twinlog db;
     private final String newName;
-    private boolean unfinished;
+    private @Nullable String unfinished;
+    private boolean closed;
     private long rows;
 
     /** Refuses a name that is taken, before the backup is read. */
@@ -66,14 +70,33 @@ public final class TableRestore implements AutoCloseable {
             loader.finish();
             for (Index index : old.indexes()) {
                 if (index.state() != Index.State.FAILED && !index.isForExpiry()) {
-                    db.tables().createIndex(newName, index.definition());
+                    build(index, made.name());
                 }
             }
         }
-        synchronized (this) {
-            unfinished = false;
-        }
+        finish(made.name());
         return rows;
+    }
+
+    /** A build that was still going on at the point may have been bound to fail. */
+    private void build(Index index, String table) {
+        try {
+            db.tables().createIndex(table, index.definition());
+        } catch (TwinlogException failure) {
+            if (index.state() == Index.State.READY
+                    || (failure.code() != ErrorCode.UNIQUE_VIOLATION && failure.code() != ErrorCode.BAD_REQUEST)) {
+                throw failure;
+            }
+            System.err.println("The index " + index.definition().name()
+                    + " was being built at that point, and its build has failed.");
+        }
+    }
+
+    private synchronized void finish(String name) {
+        if (Drafts.isDraft(name)) {
+            db.tables().finishDraftAsync(name).join();
+        }
+        unfinished = null;
     }
 
     /** Only a column that is added can have a default, so those are added again. */
@@ -88,15 +111,31 @@ public final class TableRestore implements AutoCloseable {
                 first.add(column);
             }
         }
-        checkNameIsFree();
-        db.tables()
-                .create(new TableDefinition(
-                        newName, Storage.DISK, first, old.definition().key(), true));
-        unfinished = true;
-        if (!additions.equals(TableChange.NONE)) {
-            db.tables().change(newName, additions);
+        if (closed) {
+            throw ErrorCode.UNAVAILABLE.failure("the restore was stopped");
         }
-        return db.tables().schema().table(newName);
+        checkNameIsFree();
+        String name = create(first, old.definition().key());
+        if (!additions.equals(TableChange.NONE)) {
+            db.tables().change(name, additions);
+        }
+        return db.tables().schema().table(name);
+    }
+
+    /** Returns its name. A cluster below feature level 6 takes no draft, so there the table has its final name at once. */
+    private String create(List<Column> columns, List<String> key) {
+        String name = Drafts.nameFor(newName, ThreadLocalRandom.current().nextInt());
+        try {
+            db.tables().create(new TableDefinition(name, Storage.DISK, columns, key, true));
+        } catch (TwinlogException refusal) {
+            if (refusal.code() != ErrorCode.BAD_REQUEST && refusal.code() != ErrorCode.FORBIDDEN) {
+                throw refusal;
+            }
+            name = newName;
+            db.tables().create(new TableDefinition(name, Storage.DISK, columns, key, true));
+        }
+        unfinished = name;
+        return name;
     }
 
     /** A row gets the time to live that it had left. */
@@ -115,13 +154,15 @@ public final class TableRestore implements AutoCloseable {
     /** Any thread may call it. */
     @Override
     public synchronized void close() {
-        if (unfinished) {
-            unfinished = false;
+        String name = unfinished;
+        closed = true;
+        if (name != null) {
+            unfinished = null;
             try {
-                db.tables().drop(newName);
+                db.tables().drop(name);
             } catch (TwinlogException failure) {
                 System.err.println(
-                        "The table " + newName + " is incomplete. Drop it, which failed here: " + failure.detail());
+                        "The table " + name + " is incomplete. Drop it, which failed here: " + failure.detail());
             }
         }
     }

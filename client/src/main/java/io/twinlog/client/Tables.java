@@ -71,6 +71,11 @@ public final class Tables {
                 .thenApply(known -> Schema.read(new ByteSource(known.encoded())).find(table));
     }
 
+    /** Gives a {@linkplain io.twinlog.protocol.Drafts draft} its final name, so that it appears with all its rows at once. */
+    public CompletableFuture<Version> finishDraftAsync(String draft) {
+        return change(new Command.FinishDraft(draft));
+    }
+
     public Version drop(String table) {
         return calls.await(() -> dropAsync(table));
     }

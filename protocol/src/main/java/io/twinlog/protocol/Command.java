@@ -61,6 +61,9 @@ public sealed interface Command {
     /** Takes effect at once, since no row is rewritten. */
     record ChangeTable(String table, TableChange change) implements Command {}
 
+    /** Gives a {@linkplain Drafts draft} its final name, which must be free. */
+    record FinishDraft(String table) implements Command {}
+
     record DropTable(String table) implements Command {}
 
     /** Answered once the build has begun; {@link Index#state} in the schema tells when it has ended. */

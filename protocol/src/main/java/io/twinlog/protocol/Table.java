@@ -87,6 +87,11 @@ public final class Table {
         return new Table(id, created, layout, others);
     }
 
+    public Table named(String name) {
+        Layout renamed = new Layout(layout.stored().named(name), layout.defaults(), layout.clockLeadMillis());
+        return new Table(id, created.named(name), renamed, indexes);
+    }
+
     /** With the columns that it was made with, and no index. */
     public Table asCreated() {
         return new Table(id, created, List.of());

@@ -104,7 +104,9 @@ public record TableChange(List<String> drops, List<Addition> additions, Map<Stri
         Value initial = fitted(addition);
         if (!has(table, column.name())) {
             Failure.checkLimit(
-                    table.slotCount() + 1L, Limits.COLUMNS, "columns in a table, with those that were dropped");
+                    table.slotCount() + (table.expires() ? 0L : 1L),
+                    Limits.COLUMNS,
+                    "columns in a table, with those that were dropped");
             return table.withColumn(column, initial);
         }
         int slot = table.slotOf(column.name());

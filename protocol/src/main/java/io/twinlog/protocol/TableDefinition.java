@@ -21,7 +21,7 @@ public record TableDefinition(String name, Storage storage, List<Column> columns
 
     /** Throws a {@link Failure} that names the first thing wrong with this definition. */
     public void validate() {
-        validateName("table", name);
+        validateName("table", storage == Storage.DISK ? Drafts.finalName(name) : name);
         if (storage == Storage.DISK && !ordered) {
             throw ErrorCode.BAD_REQUEST.failure("table " + name + ": a disk table is always ordered");
         }
@@ -51,6 +51,10 @@ public record TableDefinition(String name, Storage storage, List<Column> columns
             throw ErrorCode.BAD_REQUEST.failure("the " + what + " name " + Failure.quote(name)
                     + " may hold only letters, digits, '_', '.' and '-', and not start with the last two");
         }
+    }
+
+    TableDefinition named(String other) {
+        return new TableDefinition(other, storage, columns, key, ordered);
     }
 
     public Column column(String columnName) {

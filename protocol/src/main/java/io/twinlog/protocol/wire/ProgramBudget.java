@@ -21,6 +21,9 @@ final class ProgramBudget {
     }
 
     static void columns(int count) {
-        Failure.checkLimit(count, Limits.COLUMNS, "columns in a step");
+        // One more is the time to live.
+        if (count > Limits.COLUMNS + 1) {
+            Failure.checkLimit(count, Limits.COLUMNS, "columns in a step");
+        }
     }
 }

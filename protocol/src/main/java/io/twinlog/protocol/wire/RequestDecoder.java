@@ -103,6 +103,7 @@ public final class RequestDecoder {
             case Tags.CREATE_TABLE -> new Command.CreateTable(TableDefinition.read(in));
             case Tags.CHANGE_TABLE ->
                 new Command.ChangeTable(in.readString(), TableChange.read(in, ProgramDecoder::literal));
+            case Tags.FINISH_DRAFT -> new Command.FinishDraft(in.readString());
             case Tags.DROP_TABLE -> new Command.DropTable(in.readString());
             case Tags.CREATE_INDEX -> new Command.CreateIndex(in.readString(), IndexDefinition.read(in));
             case Tags.DROP_INDEX -> new Command.DropIndex(in.readString(), in.readString());

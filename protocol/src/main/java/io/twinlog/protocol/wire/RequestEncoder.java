@@ -88,6 +88,9 @@ public final class RequestEncoder {
             change.change().additions().forEach(addition -> Texts.requireWellFormed(addition.initial()));
             change.change().write(out.writeString(change.table()));
             return Tags.CHANGE_TABLE;
+        } else if (command instanceof Command.FinishDraft finish) {
+            out.writeString(finish.table());
+            return Tags.FINISH_DRAFT;
         } else if (command instanceof Command.DropTable drop) {
             out.writeString(drop.table());
             return Tags.DROP_TABLE;

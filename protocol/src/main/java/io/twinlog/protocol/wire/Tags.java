@@ -28,6 +28,7 @@ final class Tags {
     static final int CHANGE_TABLE = 14;
     static final int READ_PAST_TABLES = 15;
     static final int READ_CHANGES = 16;
+    static final int FINISH_DRAFT = 17;
 
     static final int ROW_STEP = 1;
     static final int SCAN_STEP = 2;

@@ -65,6 +65,7 @@ final class GrantedAccess implements Access {
             case Command.CreateTable create ->
                 require(Level.ADMIN, create.definition().name());
             case Command.ChangeTable change -> require(Level.ADMIN, change.table());
+            case Command.FinishDraft finish -> require(Level.ADMIN, finish.table());
             case Command.DropTable drop -> require(Level.ADMIN, drop.table());
             case Command.CreateIndex create -> require(Level.ADMIN, create.table());
             case Command.DropIndex drop -> require(Level.ADMIN, drop.table());

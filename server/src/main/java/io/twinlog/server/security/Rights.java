@@ -1,6 +1,7 @@
 package io.twinlog.server.security;
 
 import io.twinlog.ports.Caps;
+import io.twinlog.protocol.Drafts;
 import io.twinlog.protocol.Failure;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -107,6 +108,8 @@ public final class Rights {
     boolean allows(Level level, String table) {
         if (table.startsWith("_")) {
             return runsCluster();
+        } else if (Drafts.isDraft(table)) {
+            return allows(Level.ADMIN, Drafts.finalName(table));
         }
         for (int start = 0, end; start < text.length(); start = end + 1) {
             int comma = text.indexOf(',', start);

@@ -3,6 +3,7 @@ package io.twinlog.transactions.execute;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Drafts;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Identities;
@@ -35,6 +36,7 @@ public final class SchemaChanges {
         return switch (command) {
             case Command.CreateTable create -> createTable(create.definition());
             case Command.ChangeTable change -> changeTable(change.table(), change.change());
+            case Command.FinishDraft finish -> finishDraft(finish.table());
             case Command.DropTable drop -> dropTable(drop.table());
             case Command.CreateIndex create -> createIndex(create.table(), create.definition());
             case Command.DropIndex drop -> dropIndex(drop.table(), drop.index());
@@ -57,6 +59,9 @@ public final class SchemaChanges {
     private static Operation createTable(TableDefinition definition) {
         return (workspace, _) -> {
             definition.validate();
+            if (Drafts.isDraft(definition.name()) && !workspace.state.hasReached(FeatureLevel.RELEASE_0_7)) {
+                throw ErrorCode.BAD_REQUEST.failure("a draft of a table needs feature level 6");
+            }
             Schema schema = workspace.schema();
             Table existing = schema.find(definition.name()).orElse(null);
             if (existing == null) {
@@ -88,6 +93,19 @@ public final class SchemaChanges {
                     edit(workspace, null, ready.withClockLead(clockLeadMillis));
                 }
             }
+        };
+    }
+
+    private static Operation finishDraft(String name) {
+        return (workspace, _) -> {
+            Table draft = workspace.schema().table(name);
+            String finalName = Drafts.finalName(name);
+            if (workspace.schema().find(finalName).isPresent()) {
+                throw ErrorCode.ALREADY_DEFINED.failure("the table " + finalName + " exists");
+            } else if (draft.indexes().stream().anyMatch(index -> index.state() == Index.State.BUILDING)) {
+                throw ErrorCode.BAD_REQUEST.failure("an index of " + name + " is still being built");
+            }
+            replace(workspace, draft, draft.named(finalName));
         };
     }
 
@@ -156,9 +174,10 @@ public final class SchemaChanges {
             locking.lockTable(TableRef.of(old), true);
             old.indexes().forEach(index -> locking.lockTable(TableRef.of(old, index), true));
         }
-        edit(workspace, table == null ? old : null, table);
+        edit(workspace, table != null && old != null && table.name().equals(old.name()) ? null : old, table);
     }
 
+    /** @param dropped a table whose name goes, which ends its watches. Its rows stay if another definition takes its place */
     private static void edit(Workspace workspace, @Nullable Table dropped, @Nullable Table table) {
         LockingWorkspace locking = workspace.withLocks();
         locking.lockTable(TableRef.CATALOG, true);
@@ -167,10 +186,10 @@ public final class SchemaChanges {
                 schema.revision(),
                 schema.revision() + 1,
                 schema.nextId() + 1,
-                dropped == null ? List.of() : List.of(dropped.id()),
+                dropped == null || table != null ? List.of() : List.of(dropped.id()),
                 table == null ? List.of() : List.of(table.shared()));
         if (workspace.state.hasReached(FeatureLevel.RELEASE_0_6)) {
-            boolean creates = table != null && table.id() == schema.nextId();
+            boolean creates = table != null && (table.id() == schema.nextId() || dropped != null);
             edit = edit.with(schema.identities().ofEditCreating(creates ? edit.tables() : List.of()));
         }
         checkRoom(schema, edit.applyTo(schema));
