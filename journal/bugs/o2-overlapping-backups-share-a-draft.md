@@ -5,4 +5,4 @@
 - **Cause.** Both used `NAME.partial`. The later one replaced it, and the earlier one renamed that unfinished file.
 - **Fix.** Each has a draft of its own, and the one that ends second fails because the file exists.
 - **Test.** `RestoreTest.aBackupThatOverlapsAnotherToTheSameFileLeavesItWhole` and `aBackupNeverReplacesOneThatWasFinishedMeanwhile`
-- **Cost.** A backup that gets SIGKILL leaves a `NAME.*.partial`, which the next one no longer deletes.
+- **Drafts that were left.** A backup that got SIGKILL then left its draft for good. A draft is now a locked folder, and the next backup beside it deletes any that is unlocked: `RestoreTest.aBackupDeletesTheDraftOfOneThatWasKilled`.

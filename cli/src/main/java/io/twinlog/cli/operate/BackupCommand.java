@@ -181,9 +181,16 @@ public final class BackupCommand implements Callable<Integer> {
             }
         }
         if (index == 0) {
-            throw ErrorCode.UNAVAILABLE.failure("the lock manager did not answer; try again");
+            throw ErrorCode.UNAVAILABLE.failure("no lock manager is ready for a backup" + whyNot(db));
         }
         return index;
+    }
+
+    private static String whyNot(Twinlog db) {
+        return new Operator(db.withTimeout(POSITION_TIMEOUT))
+                .status()
+                .handle((status, error) -> error != null || status.ready() ? "; try again" : ": " + status.waitingFor())
+                .join();
     }
 
     private static long position(Twinlog node) {

@@ -2,9 +2,11 @@ package io.twinlog.cli.operate;
 
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Version;
+import io.twinlog.server.admin.AdminActions;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.backup.ChangeWriter;
 import io.twinlog.server.backup.FolderAudit;
@@ -13,11 +15,14 @@ import io.twinlog.server.storage.BackupFile;
 import io.twinlog.server.storage.BackupPosition;
 import io.twinlog.transactions.state.ChangePosition;
 import io.twinlog.transactions.state.RedoPage;
+import io.twinlog.transactions.state.StoredTime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -55,10 +60,12 @@ final class BackupFollower {
     private long nextReportNanos = System.nanoTime();
     private int copiesSinceCurrent;
     private int copiesToMend;
+    private long clockEpoch;
     private @Nullable Future<Optional<FolderAudit.Fault>> auditing;
     private long nextAuditNanos = System.nanoTime();
     private long nextWarningNanos = System.nanoTime();
     private boolean isRestorable;
+    private CompletableFuture<AdminActions.DiskClock> diskClock = new CompletableFuture<>();
     /** Commits are dated by the lock manager's clock, which this machine's may be ahead of. Zero until it has been read. */
     private volatile LongSupplier lockManagerMillis = () -> 0;
 
@@ -108,9 +115,9 @@ final class BackupFollower {
     /** Returns false if the backup cannot be continued. */
     private boolean catchUp() throws IOException, InterruptedException {
         long askedNanos = System.nanoTime();
-        // If either clock is fast, later commits could get a time that the backup claims to cover.
-        long askedMillis = Math.min(lockManagerMillis.getAsLong(), System.currentTimeMillis());
+        long askedMillis = surelyReached(lockManagerMillis.getAsLong());
         Version until = db.reads().version();
+        boolean clockIsNew = false;
         for (boolean current = false; !current; ) {
             ChangePosition end = writer.end();
             if (end == null) {
@@ -125,8 +132,13 @@ final class BackupFollower {
             }
             current = page.through().compareTo(until) >= 0;
             writer.append(page, current ? askedMillis : 0);
+            clockIsNew = page.expiryMillis() != 0 && clockEpoch != until.epoch();
         }
         copiesSinceCurrent = 0;
+        saveClock();
+        if (askedNanos - nextReportNanos >= 0 || (clockIsNew && !diskClock.isCompletedExceptionally())) {
+            diskClock = new Operator(db).diskClock();
+        }
         if (askedNanos - nextReportNanos >= 0) {
             nextReportNanos = askedNanos + BETWEEN_REPORTS.toNanos();
             Duration age = isRestorable ? Duration.ofNanos(System.nanoTime() - askedNanos) : null;
@@ -188,6 +200,25 @@ final class BackupFollower {
         copiesToMend++;
     }
 
+    /** A node of release 0.6 refuses to give it. */
+    private void saveClock() throws IOException {
+        if (diskClock.state() == Future.State.SUCCESS) {
+            AdminActions.DiskClock clock = diskClock.resultNow();
+            diskClock = new CompletableFuture<>();
+            if (!clock.storedTime().isEmpty()) {
+                writer.saveClock(
+                        clock.epoch(),
+                        StoredTime.read(new ByteSource(Base64.getDecoder().decode(clock.storedTime()))));
+                clockEpoch = clock.epoch();
+            }
+        }
+    }
+
+    /** If one clock is fast, later commits could get a time that the backup claims to cover. */
+    static long surelyReached(long lockManagerMillis) {
+        return Math.min(lockManagerMillis, System.currentTimeMillis());
+    }
+
     private void setClock(long wallMillis) {
         long heardNanos = System.nanoTime();
         lockManagerMillis = () ->
@@ -200,6 +231,7 @@ final class BackupFollower {
         new Operator(db)
                 .reportContinuousBackup(writer.followerId(), db.reads().version(), null)
                 .join();
+        diskClock = new CompletableFuture<>();
         Path file = fullBackups.take();
         copiesSinceCurrent++;
         Optional<BackupPosition> position = BackupFile.positionOf(file);

@@ -356,7 +356,6 @@ class ContinuousBackupTest {
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("live"), 3);
                 Twinlog db = connect(cluster)) {
             follow(cluster.node("n3").seat().toString(), "--timeout-ms=10000");
-            createTables(db);
             awaitBackup(db.reads().version());
             cluster.kill("n3");
             for (Path file : Folders.list(backup())) {
@@ -373,8 +372,8 @@ class ContinuousBackupTest {
     void aTableComesBackAsItWasWhateverCameLater() throws IOException, InterruptedException {
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("live"), 1);
                 Twinlog db = connect(cluster)) {
-            follow(cluster);
             createTables(db);
+            follow(cluster);
             awaitBackup(db.reads().version());
             Steps steps = new Steps();
             steps.put("users", row("guest")).ttl(Duration.ofHours(1));
@@ -398,6 +397,41 @@ class ContinuousBackupTest {
                 all.assertThat(again.index("by_v").map(Index::state)).contains(Index.State.READY);
                 all.assertThat(deadline - db.tables().expiryTimeMillis(again)).isGreaterThan(6_000_000);
             });
+        }
+    }
+
+    @Test
+    void theRowsOfARestoredClusterHaveAgedByTheTimeBetween() throws IOException, InterruptedException {
+        long before;
+        long readAtNanos;
+        Version point;
+        try (LocalCluster cluster = LocalCluster.up(folder.resolve("old"), 1);
+                Twinlog db = connect(cluster)) {
+            createTables(db);
+            follow(cluster);
+            awaitBackup(db.reads().version());
+            Steps steps = new Steps();
+            steps.put("users", row("guest")).ttl(Duration.ofHours(1));
+            point = db.run(steps).version();
+            await(() -> Files.exists(backup().resolve(".clock")));
+            Thread.sleep(5000);
+            awaitBackup(point);
+            before = db.tables().expiryTimeMillis(db.tables().schema().table("users"));
+            readAtNanos = System.nanoTime();
+        }
+        killFollowers();
+        try (LocalCluster restored = LocalCluster.create(folder.resolve("new"), NodeSpec.onLoopback(1));
+                Twinlog db = connect(restored)) {
+            restore(point, "--data " + restored.dataFolder("n1"));
+            restored.start();
+            restored.awaitReady();
+            Steps steps = new Steps();
+            steps.put("users", row("later")).ttl(Duration.ofHours(1));
+            db.run(steps);
+            long passedMillis =
+                    Duration.ofNanos(System.nanoTime() - readAtNanos).toMillis();
+            assertThat(db.tables().expiryTimeMillis(db.tables().schema().table("users")))
+                    .isGreaterThan(before + passedMillis - 4500);
         }
     }
 }

@@ -10,6 +10,7 @@ import io.twinlog.node.AdminHandler;
 import io.twinlog.node.Node;
 import io.twinlog.node.replica.EngineStatus;
 import io.twinlog.ports.FeatureLevel;
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -23,6 +24,8 @@ import io.twinlog.server.storage.RocksStore;
 import io.twinlog.transactions.admission.ClientConnection;
 import io.twinlog.transactions.state.BackupProgress;
 import io.twinlog.transactions.state.MemoryState;
+import io.twinlog.transactions.state.StoredTime;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +48,7 @@ public final class AdminActions implements AdminHandler {
     static final String CHANGE_SEATS = "seats-change";
     static final String EDIT_SEATS = "seats-edit";
     static final String REPORT_BACKUP = BackupSource.PREFIX + "report";
+    static final String BACKUP_CLOCK = BackupSource.PREFIX + "clock";
 
     /** Lists are made on the loop, so they must be short. */
     private static final int LISTED = 1000;
@@ -55,6 +59,9 @@ public final class AdminActions implements AdminHandler {
     public record Locks(long epoch, long total, List<EngineStatus.LockView> locks) {}
 
     public record Leases(long epoch, long total, List<EngineStatus.LeaseView> leases) {}
+
+    /** @param storedTime in Base64; empty if no row can expire */
+    public record DiskClock(long epoch, String storedTime) {}
 
     public record Obeyed(boolean obeyed) {}
 
@@ -117,7 +124,7 @@ public final class AdminActions implements AdminHandler {
         Failure.checkLimit(command.argument().length(), ARGUMENT_CHARS, "characters in an operator's request");
         if (backups != null
                 && command.action().startsWith(BackupSource.PREFIX)
-                && !command.action().equals(REPORT_BACKUP)) {
+                && !List.of(REPORT_BACKUP, BACKUP_CLOCK).contains(command.action())) {
             backups.handle(connection, sequence, command);
             return;
         }
@@ -149,6 +156,13 @@ public final class AdminActions implements AdminHandler {
                         || credentials.obey(change.field("name").text(), version);
                 boolean isMeant = change.optional("address", meant -> node.isAt(meant.text()), true);
                 answer.accept(Records.json(new Obeyed(obeyed && isMeant)));
+            }
+            case BACKUP_CLOCK -> {
+                StoredTime time = node.disk().time();
+                byte[] stored =
+                        time == null ? new byte[0] : time.write(new ByteSink()).toByteArray();
+                answer.accept(Records.json(
+                        new DiskClock(node.disk().epoch(), Base64.getEncoder().encodeToString(stored))));
             }
             case REPORT_BACKUP -> {
                 if (!node.engine().reportBackup(readProgress(Json.parse(command.argument())))) {

@@ -106,6 +106,10 @@ public final class Operator {
                                 age.toMillis()));
     }
 
+    public CompletableFuture<AdminActions.DiskClock> diskClock() {
+        return askLockManager(AdminActions.BACKUP_CLOCK, AdminActions.DiskClock.class);
+    }
+
     private CompletableFuture<AdminActions.Reported> report(Map<String, Object> report) {
         return askLockManager(
                 AdminActions.REPORT_BACKUP, Json.text(Records.json(report)), AdminActions.Reported.class, status());

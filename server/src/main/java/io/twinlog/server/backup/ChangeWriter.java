@@ -7,6 +7,7 @@ import io.twinlog.server.storage.Folders;
 import io.twinlog.transactions.state.ChangePosition;
 import io.twinlog.transactions.state.RedoPage;
 import io.twinlog.transactions.state.RedoRecord;
+import io.twinlog.transactions.state.StoredTime;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -37,6 +38,8 @@ public final class ChangeWriter implements AutoCloseable {
     /** It outlasts the files, so that a copy of the folder does not get two of one name. */
     private int highestNumber;
 
+    private long latestMillis;
+
     /** Makes the folder if there is none. */
     public ChangeWriter(Path folder, long clusterId) throws IOException {
         this(folder, clusterId, FILE_BYTES);
@@ -61,6 +64,7 @@ public final class ChangeWriter implements AutoCloseable {
 
     private void takeOver() throws IOException {
         List<ChangeFile> files = ChangeFile.allAsCopied(folder);
+        latestMillis = last == null ? latestMillis : last.latestMillis();
         growths.clear();
         last = files.isEmpty() ? null : files.getLast();
         if (last == null) {
@@ -106,7 +110,7 @@ public final class ChangeWriter implements AutoCloseable {
                 same == null ? ChangeFile.justBefore(start) : same.throughMillis(),
                 same == null ? 0 : same.expiryMillis(),
                 false,
-                CommitTimes.noneAfter(before == null ? 0 : before.latestMillis()),
+                CommitTimes.noneAfter(before == null ? latestMillis : before.latestMillis()),
                 List.of());
         Path draft = Files.createTempFile(folder, path.getFileName() + ".", ".partial");
         write(draft, 0, next.encodeHeader());
@@ -170,6 +174,10 @@ public final class ChangeWriter implements AutoCloseable {
         if (length >= fileBytes) {
             restartAt(end);
         }
+    }
+
+    public void saveClock(long epoch, StoredTime time) throws IOException {
+        new ClockFile(highestNumber, epoch, time).writeTo(folder);
     }
 
     private List<Long> recentLengths() {

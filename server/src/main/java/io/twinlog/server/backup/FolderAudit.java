@@ -44,7 +44,7 @@ public final class FolderAudit {
         boolean allFilesBelong = false;
         try {
             List<RestorePlan.Full> fulls = RestorePlan.Full.allIn(folder);
-            RestorePlan.checkAreOfOneCluster(fulls, ChangeFile.allIn(folder));
+            RestorePlan.checkBelongTogether(fulls, ChangeFile.allIn(folder));
             allFilesBelong = true;
             BackupFile.check(RestorePlan.of(folder, fulls, RestorePoint.LATEST).fullBackup());
             return Optional.empty();

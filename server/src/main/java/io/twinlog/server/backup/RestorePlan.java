@@ -8,6 +8,7 @@ import io.twinlog.server.storage.Folders;
 import io.twinlog.server.storage.RestoreSource;
 import io.twinlog.transactions.state.ChangePosition;
 import io.twinlog.transactions.state.RedoRecord;
+import io.twinlog.transactions.state.StoredTime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,17 +89,27 @@ public final class RestorePlan implements RestoreSource {
             throw new IOException(folder + " is not a whole continuous backup: it has no "
                     + (files.isEmpty() ? "file of changes" : "full backup"));
         }
-        checkAreOfOneCluster(fulls, files);
+        checkBelongTogether(fulls, files);
         return files;
     }
 
-    static void checkAreOfOneCluster(List<Full> fulls, List<ChangeFile> files) throws IOException {
+    static void checkBelongTogether(List<Full> fulls, List<ChangeFile> files) throws IOException {
         Map<Long, Path> byCluster = new LinkedHashMap<>();
         fulls.forEach(full -> byCluster.put(full.position.clusterId(), full.path));
         files.forEach(file -> byCluster.put(file.clusterId(), file.path()));
         List<Path> examples = List.copyOf(byCluster.values());
         if (examples.size() > 1) {
             throw new IOException(examples.getFirst() + " and " + examples.getLast() + " are of different clusters");
+        }
+        for (int next = 1; next < files.size(); next++) {
+            ChangeFile earlier = files.get(next - 1);
+            ChangeFile later = files.get(next);
+            if (earlier.times().areKnown() && later.latestMillis() < earlier.latestMillis()) {
+                throw new IOException(
+                        ("%s is newer than %s, so the numbers have begun again, as in a folder that was emptied."
+                                        + " Move the older files of changes to another folder")
+                                .formatted(earlier.path(), later.path()));
+            }
         }
     }
 
@@ -111,6 +122,11 @@ public final class RestorePlan implements RestoreSource {
             }
             if (full.version().compareTo(last.through()) <= 0
                     || full.position.settled().timeMillis() < last.end().timeMillis()) {
+                if (timeline.stretches().size() > 1
+                        && last.start().timeMillis() < last.times().latestBefore()) {
+                    // The disks went back, and it has commits of the lost history that the follower never got.
+                    continue;
+                }
                 throw new IOException(
                         "%s and %s may be of different histories. Restore the first by itself, or the folder until %s"
                                 .formatted(full.path, last.path(), last.end().version()));
@@ -209,6 +225,18 @@ public final class RestorePlan implements RestoreSource {
                     ? cursor.position().expiryMillis()
                     : Math.max(stretch.last().expiryMillis(), full.position.expiryMillis());
         }
+    }
+
+    /** The cluster's time can stand still through a reset, so those of an earlier epoch or another history may be ahead. */
+    @Override
+    public List<StoredTime.Witness> witnesses() throws IOException {
+        ClockFile clock = ClockFile.in(stretch.last().path().resolveSibling("")).orElse(null);
+        return clock != null
+                        && clock.epoch() >= end.version().epoch()
+                        && clock.fileNumber() >= stretch.files().getFirst().number()
+                        && clock.fileNumber() <= stretch.last().number()
+                ? clock.time().witnesses()
+                : List.of();
     }
 
     @Override

@@ -17,6 +17,7 @@ final class TimeSearch {
     private boolean hasPassed;
     private boolean wentBack;
     private long previousEndMillis;
+    private long latestBefore;
     private @Nullable Place first;
     private @Nullable Place again;
 
@@ -49,11 +50,10 @@ final class TimeSearch {
     }
 
     private void lookThrough(Stretch stretch) throws IOException {
-        long latestBefore =
+        latestBefore =
                 Math.max(previousEndMillis, stretch.files().getFirst().times().latestBefore());
         hasPassed |= latestBefore > millis;
-        // Disks that were put back start from an old commit, whose time does not tell when they were.
-        if (stretch.start().timeMillis() >= latestBefore) {
+        if (isDated(stretch, stretch.start())) {
             see(stretch, stretch.start());
         }
         for (ChangeFile file : stretch.files()) {
@@ -91,8 +91,14 @@ final class TimeSearch {
         } else if (hasPassed) {
             again = new Place(stretch, position);
             wentBack |= position.timeMillis() <= millis - SKEW_MILLIS;
-        } else {
+        } else if (isDated(stretch, position)) {
             first = new Place(stretch, position);
         }
+    }
+
+    /** Disks that were put back start with old commits, whose times do not tell when they were. */
+    private boolean isDated(Stretch stretch, ChangePosition position) {
+        return position.timeMillis() >= latestBefore
+                || (first != null && first.stretch().equals(stretch));
     }
 }

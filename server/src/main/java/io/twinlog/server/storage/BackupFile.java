@@ -54,9 +54,8 @@ public final class BackupFile {
 
     /** The file appears only once it is whole and durable, replaces none, and only its owner may read it. */
     public static void write(Path file, int level, Source source) throws IOException {
-        Path draft = Files.createTempFile(file.resolveSibling(""), file.getFileName() + ".", ".partial");
-        draft.toFile().deleteOnExit();
-        try {
+        try (DraftFolder work = new DraftFolder(file)) {
+            Path draft = work.draft();
             if (writeParts(draft, level, source)) {
                 redact(draft, level);
             }
@@ -65,8 +64,6 @@ public final class BackupFile {
                 throw new IOException(file + " exists already");
             }
             Folders.rename(draft, file);
-        } finally {
-            Files.deleteIfExists(draft);
         }
     }
 
@@ -158,6 +155,9 @@ public final class BackupFile {
     }
 
     private static FirstLine readWhile(Path file, LongConsumer progress, PartReader reader) throws IOException {
+        if (Files.exists(file) && !Files.isRegularFile(file)) {
+            throw new IOException(file + " is not a plain file. A backup is read twice, so save it to one first");
+        }
         try (DataInputStream in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
             FirstLine first = readFirstLine(file, in);
             long size = Files.size(file);

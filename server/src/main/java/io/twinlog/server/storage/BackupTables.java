@@ -83,6 +83,7 @@ final class BackupTables {
         if (last == null) {
             return 0;
         }
+        state.witnessRedone(source.witnesses(), redone);
         // Folders that were restored to different points must not found one cluster.
         header().ifPresent(header ->
                 redone.put(RestoreMark.headerKey(), RestoreMark.headerOfChanged(header, last.chain())));

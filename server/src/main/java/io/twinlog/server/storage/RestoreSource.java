@@ -1,8 +1,10 @@
 package io.twinlog.server.storage;
 
 import io.twinlog.transactions.state.RedoRecord;
+import io.twinlog.transactions.state.StoredTime;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /** A full backup, and any commits to repeat on top of it. */
 public interface RestoreSource {
@@ -19,5 +21,10 @@ public interface RestoreSource {
         return BackupFile.positionOf(fullBackup())
                 .map(BackupPosition::expiryMillis)
                 .orElse(0L);
+    }
+
+    /** Seats that can tell how much time has passed since the last of the commits. */
+    default List<StoredTime.Witness> witnesses() throws IOException {
+        return List.of();
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
@@ -117,7 +118,7 @@ class RestorePlanTest {
                 change,
                 writes.toByteArray(),
                 new CommitTime(startMillis + number * 1000L, EXPIRY_LEAD + number * 1000L, 0)));
-        long position = number == COMMITS ? Version.END_OF_EPOCH + 1 : 10L * number;
+        long position = number >= COMMITS ? Version.END_OF_EPOCH + 1 + number - COMMITS : 10L * number;
         List<byte[]> stored = apply(new DiskCommand.Settle(1, List.of(position), List.of(), List.of()));
         records.add(new RedoRecord(
                 LoggedCommit.read(new ByteSource(stored.getLast())),
@@ -428,6 +429,20 @@ class RestorePlanTest {
     }
 
     @Test
+    @KnownBug(journal = "an-old-full-backup-cannot-prove-its-history", failsWith = "to raise a throwable")
+    void aFullBackupOfTheLastReleaseIsNotMixedWithAnotherHistory() throws IOException {
+        begin(1);
+        commit(1);
+        startMillis = 100_000;
+        commit(2);
+        RestorePlan.Full forked =
+                new RestorePlan.Full(folder, new BackupPosition(CLUSTER, positions.get(1), 1, 0, List.of()));
+        startMillis = 0;
+        backUp(1);
+        assertRefused("different histories", atSecond(3), forked);
+    }
+
+    @Test
     void aMissingLastFileIsNoticedAfterAGap() throws IOException {
         begin(1);
         IntStream.rangeClosed(1, 9).forEach(this::commit);
@@ -480,5 +495,18 @@ class RestorePlanTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> RestorePoint.parse(text))
                 .withMessageContaining("with its zone");
+    }
+
+    @Test
+    void aCopyOfAFolderWhoseNumbersBeganAgainIsRefused(@TempDir Path emptied) throws IOException {
+        backUp(1);
+        commit(COMMITS + 1);
+        try (ChangeWriter writer = new ChangeWriter(emptied, CLUSTER, FILE_BYTES)) {
+            writer.restartAt(positions.get(COMMITS));
+            ChangePosition head = positions.getLast();
+            writer.append(new RedoPage(false, head.version(), head, 0, List.of(records.getLast())), 0);
+        }
+        Files.write(files().getFirst(), Files.readAllBytes(ChangeFile.pathOf(emptied, 1)));
+        assertRefused("the numbers have begun again", RestorePoint.LATEST, fullAfter(COMMITS, 0));
     }
 }

@@ -3,6 +3,7 @@ package io.twinlog.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.cluster.disklog.RestoreMark;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.StoreKeys;
@@ -192,5 +193,32 @@ class RestoreTest {
         List<Path> before = Folders.list(folder);
         assertThatThrownBy(() -> write(backup, parts)).hasMessageContaining("exists already");
         assertThat(Folders.list(folder)).isEqualTo(before);
+    }
+
+    @Test
+    void aBackupDeletesTheDraftOfOneThatWasKilled() throws IOException {
+        Path left = Files.createDirectory(folder.resolve("killed.partial1"));
+        Files.createFile(left.resolve(DraftFolder.LOCK));
+        BackupFile.write(
+                folder.resolve("next"),
+                FeatureLevel.HIGHEST,
+                number -> number < parts.size() ? parts.get(number) : new byte[0]);
+        assertThat(Folders.list(folder)).noneMatch(path -> path.toString().contains(".partial"));
+    }
+
+    @Test
+    void aPipeOrDeviceIsRefusedAsSuch() {
+        assertThatThrownBy(() -> restore(Path.of("/dev/null"))).hasMessageContaining("is not a plain file");
+    }
+
+    @Test
+    @KnownBug(journal = "a-flipped-bit-raises-an-old-backups-level", failsWith = "to contain")
+    void aFlippedBitDoesNotRaiseLevelFour() throws IOException {
+        Path file = folder.resolve("flipped");
+        BackupFile.write(
+                file, FeatureLevel.RELEASE_0_5, number -> number < parts.size() ? parts.get(number) : new byte[0]);
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[LINE_OF_THE_OLD_COMMAND.indexOf('5')] ^= 1;
+        assertRestoresAt(FeatureLevel.RELEASE_0_5, Files.write(file, bytes));
     }
 }

@@ -59,6 +59,14 @@ public final class StoredState {
         settling().redo(record, effects);
     }
 
+    /** Repeated commits leave the stored time without witnesses. These must be no older than the last of them. */
+    public void witnessRedone(List<StoredTime.Witness> witnesses, WriteBatch effects) {
+        StoredTime time = settling().time();
+        if (time != null && time.witnesses().isEmpty() && !time.unconfirmed()) {
+            new StoredTime(time.millis(), witnesses, false).store(effects);
+        }
+    }
+
     /** The end of the change log, if there is one. */
     public Optional<ChangePosition> changeLogHead() {
         return Optional.of(loaded().changeLog()).filter(ChangeLog::hasBegun).map(ChangeLog::head);

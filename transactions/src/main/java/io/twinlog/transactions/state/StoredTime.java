@@ -1,5 +1,6 @@
 package io.twinlog.transactions.state;
 
+import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import java.util.List;
@@ -18,7 +19,7 @@ public record StoredTime(long millis, List<Witness> witnesses, boolean unconfirm
      */
     public record Witness(String seat, long boot, long leadMillis) {}
 
-    ByteSink write(ByteSink out) {
+    public ByteSink write(ByteSink out) {
         out.writeLong(millis)
                 .writeBoolean(false)
                 .writeVarLong(0)
@@ -30,7 +31,7 @@ public record StoredTime(long millis, List<Witness> witnesses, boolean unconfirm
         return unconfirmed ? out.writeBoolean(true) : out;
     }
 
-    static StoredTime read(ByteSource in) {
+    public static StoredTime read(ByteSource in) {
         long millis = in.readLong();
         // Some folders have a lead over the wall clocks here, and the seats that it did not hold for.
         in.skip(in.readBoolean() ? Long.BYTES : 0);
@@ -41,5 +42,11 @@ public record StoredTime(long millis, List<Witness> witnesses, boolean unconfirm
                         ? in.readList(from -> new Witness(from.readString(), from.readLong(), from.readLong()))
                         : List.of(),
                 in.hasRemaining() && in.readBoolean());
+    }
+
+    void store(WriteBatch effects) {
+        effects.put(
+                DiskKeys.state(DiskKeys.TIME).toByteArray(),
+                write(new ByteSink()).toByteArray());
     }
 }
