@@ -53,6 +53,11 @@
     </dependency>
     <dependency>
       <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-bugs</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.twinlog</groupId>
       <artifactId>twinlog-launcher</artifactId>
       <scope>test</scope>
     </dependency>

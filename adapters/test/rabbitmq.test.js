@@ -92,6 +92,17 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     assert.deepEqual([device.received, watcher.received], [["own/b1/x yes"], ["own/b1/x yes"]]);
   });
 
+  test("a tenant with a dot shares no topic with another", { todo: "rabbitmq-tenants-with-dots-overlap" }, async () => {
+    const answers = [];
+    for (const [user, tenant] of Object.entries({ outer: "acme", inner: "acme.eu" })) {
+      await site.twinlog(`users add ${user} --tenant ${tenant}`, "key");
+      await site.twinlog(`put mqtt_policies subject=user:${user} subscribe=%t/#`);
+      const question = `username=${user}&vhost=%2F&name=amq.topic&permission=read&routing_key=acme.eu.x`;
+      answers.push(await (await fetch(`http://127.0.0.1:${agentPort}/auth/topic?${question}`)).text());
+    }
+    assert.notDeepEqual(answers, ["allow", "allow"]);
+  });
+
   test("a name with a dot has its topics, unless they lie within another user's", async () => {
     await site.twinlog("users import - --format artemis", "ada.b=key\neve.b=key\n");
     for (const username of ["ada.b", "eve.b"]) {

@@ -6,7 +6,7 @@
 
 **Cause.** Artemis's `MQTTConnection` calls no `CloseListener`.
 
-**Fix.** Ownership also ends when the socket closes, for every protocol.
+**Fix.** Its ownership ends when its socket closes.
 
 **Cost.** None.
 

@@ -5,6 +5,7 @@ import java.lang.reflect.Field;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
+import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.core.security.CheckType;
 import org.apache.activemq.artemis.core.security.SecurityAuth;
@@ -12,6 +13,7 @@ import org.apache.activemq.artemis.core.security.SecurityStore;
 import org.apache.activemq.artemis.core.security.impl.SecurityStoreImpl;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.impl.ActiveMQServerImpl;
+import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +63,8 @@ final class CheckedSecurityStore extends SecurityStoreImpl {
             return;
         }
         try {
+            // No check would see the deletions that these filters cause.
+            WholeFilters.cutStored(server);
             CheckedSecurityStore checked = new CheckedSecurityStore(server, check);
             if (!STORE.compareAndSet((ActiveMQServerImpl) server, present, (SecurityStore) checked)) {
                 checked.stop();
@@ -68,6 +72,20 @@ final class CheckedSecurityStore extends SecurityStoreImpl {
         } catch (Exception failure) {
             throw PrivateFields.unfit(failure);
         }
+    }
+
+    /** An acceptor with a domain of its own may have been added since the broker's start. */
+    @Override
+    public AuthenticationResult authenticate(
+            String user, String password, RemotingConnection connection, @Nullable String domain) throws Exception {
+        if (domain != null && isSecurityEnabled()) {
+            try {
+                LoginModuleOrder.check(domain, LoginModuleOrder.modulesOf(domain));
+            } catch (IllegalStateException unsafe) {
+                throw new ActiveMQSecurityException(unsafe.getMessage());
+            }
+        }
+        return super.authenticate(user, password, connection, domain);
     }
 
     @Override

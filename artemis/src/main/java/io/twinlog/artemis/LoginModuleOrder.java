@@ -32,7 +32,7 @@ final class LoginModuleOrder {
                 .forEach(domain -> check(domain, modulesOf(domain)));
     }
 
-    private static List<AppConfigurationEntry> modulesOf(String domain) {
+    static List<AppConfigurationEntry> modulesOf(String domain) {
         try {
             AppConfigurationEntry[] modules = Configuration.getConfiguration().getAppConfigurationEntry(domain);
             return modules == null ? List.of() : List.of(modules);

@@ -224,14 +224,14 @@ record Permissions(ActiveMQServer server) {
                 });
     }
 
-    /** Their clients are told as if the queue had been deleted. */
+    /** Their clients are told as if the queue had been deleted. STOMP can do that only by closing the connection. */
     private void endForbiddenConsumers(Rights rights, ServerSession session) throws Exception {
         for (ServerConsumer consumer : session.getServerConsumers()) {
             if (!allows(rights, consumer)) {
                 consumer.setStarted(false);
                 if (OPENWIRE.equals(consumer.getConnectionProtocolName())) {
                     OpenWireConsumers.tellOfEnd(session.getRemotingConnection(), consumer);
-                } else {
+                } else if (!"STOMP".equals(consumer.getConnectionProtocolName())) {
                     consumer.disconnect();
                 }
                 consumer.close(false);

@@ -118,7 +118,8 @@ final class SharedQueues implements AutoCloseable {
                 || !started.get()
                 || !covers(queue.getAddress())
                 || queue.isInternal()
-                || (session != null && isMqtt(session))) {
+                || isMqtt(session)
+                || isAnotherBroker(session)) {
             return;
         }
         // Artemis would find a bad filter only after this, and no broker could make the queue.
@@ -331,6 +332,11 @@ final class SharedQueues implements AutoCloseable {
         return topics.include(addresses.topicOf(address));
     }
 
+    /** A broker that scales down declares each of its queues, of whatever kind. */
+    private boolean isAnotherBroker(@Nullable SecurityAuth session) {
+        return session != null && server.getConfiguration().getClusterUser().equals(session.getUsername());
+    }
+
     private static boolean isMqtt(@Nullable SecurityAuth session) {
         return session != null && session.getRemotingConnection() instanceof MQTTConnection;
     }
@@ -393,7 +399,8 @@ final class SharedQueues implements AutoCloseable {
 
         /** An MQTT connection calls no {@link CloseListener}. */
         private Optional<ChannelFuture> socketClosed() {
-            return connection.getTransportConnection() instanceof NettyConnection netty
+            return connection instanceof MQTTConnection
+                            && connection.getTransportConnection() instanceof NettyConnection netty
                     ? Optional.of(netty.getNettyChannel().closeFuture())
                     : Optional.empty();
         }

@@ -4,25 +4,69 @@ import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import io.netty.handler.codec.mqtt.MqttSubscribePayload;
 import io.netty.handler.codec.mqtt.MqttTopicSubscription;
+import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
+import io.netty.handler.codec.mqtt.MqttUnsubscribePayload;
+import java.util.List;
 import java.util.function.Predicate;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionState;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
+import org.apache.activemq.artemis.core.protocol.mqtt.SubscriptionItem;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.utils.CompositeAddress;
 
-/** Judges the MQTT filters that Artemis cuts at {@code ::} before any check. A forbidden one gives way to one that is always refused. */
+/**
+ * Keeps MQTT filters with {@code ::} from Artemis. It subscribes to the first part with no check of the whole, and at the
+ * subscription's end deletes whichever queue the second part names. So it gets the first part, or a filter that is always refused.
+ */
 record WholeFilters(Predicate<String> maySubscribe) {
     MqttMessage screen(MqttMessage packet) {
-        return packet instanceof MqttSubscribeMessage asked
-                ? new MqttSubscribeMessage(
-                        asked.fixedHeader(),
-                        asked.idAndPropertiesVariableHeader(),
-                        new MqttSubscribePayload(asked.payload().topicSubscriptions().stream()
-                                .map(this::judge)
-                                .toList()))
-                : packet;
+        if (packet instanceof MqttSubscribeMessage asked) {
+            List<MqttTopicSubscription> judged = asked.payload().topicSubscriptions().stream()
+                    .map(this::judge)
+                    .toList();
+            return new MqttSubscribeMessage(
+                    asked.fixedHeader(), asked.idAndPropertiesVariableHeader(), new MqttSubscribePayload(judged));
+        } else if (packet instanceof MqttUnsubscribeMessage asked) {
+            List<String> cut = asked.payload().topics().stream()
+                    .map(CompositeAddress::extractAddressName)
+                    .toList();
+            return new MqttUnsubscribeMessage(
+                    asked.fixedHeader(), asked.idAndPropertiesVariableHeader(), new MqttUnsubscribePayload(cut));
+        }
+        return packet;
+    }
+
+    /** For the sessions that the journal had, before any client connects. */
+    static synchronized void cutStored(ActiveMQServer server) {
+        if (ArtemisSide.managersOf(server).findAny().isEmpty()) {
+            return;
+        }
+        try {
+            MQTTStateManager sessions = MQTTStateManager.getInstance(server);
+            for (MQTTSessionState state : sessions.getSessionStates().values()) {
+                for (SubscriptionItem item : List.copyOf(state.getSubscriptionItems())) {
+                    if (CompositeAddress.isFullyQualified(item.getSubscription().topicFilter())) {
+                        state.removeSubscription(item.getSubscription().topicFilter());
+                        state.addSubscription(SubscriptionItem.of(firstPartOf(item.getSubscription()), item.getId()));
+                        // Each later acceptor loads the journal again.
+                        sessions.storeDurableState(state);
+                    }
+                }
+            }
+        } catch (Exception failure) {
+            throw PrivateFields.unfit(failure);
+        }
     }
 
     private MqttTopicSubscription judge(MqttTopicSubscription asked) {
-        return CompositeAddress.isFullyQualified(asked.topicFilter()) && !maySubscribe.test(asked.topicFilter())
+        String filter = asked.topicFilter();
+        return CompositeAddress.isFullyQualified(filter)
+                        && (filter.startsWith(CompositeAddress.SEPARATOR) || !maySubscribe.test(filter))
                 ? new MqttTopicSubscription(Permissions.FORBIDDEN.toString(), asked.option())
-                : asked;
+                : firstPartOf(asked);
+    }
+
+    private static MqttTopicSubscription firstPartOf(MqttTopicSubscription whole) {
+        return new MqttTopicSubscription(CompositeAddress.extractAddressName(whole.topicFilter()), whole.option());
     }
 }

@@ -11,18 +11,23 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttTopicSubscription;
 import io.twinlog.artemis.Fleet.Artemis;
 import io.twinlog.broker.Policies.TopicList;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
+import io.twinlog.bugs.KnownBug;
+import io.twinlog.launcher.FreePorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Scanner;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.jms.Connection;
@@ -30,6 +35,9 @@ import javax.jms.ConnectionFactory;
 import javax.jms.JMSException;
 import javax.jms.MessageConsumer;
 import javax.jms.Session;
+import javax.security.auth.login.AppConfigurationEntry;
+import javax.security.auth.login.AppConfigurationEntry.LoginModuleControlFlag;
+import javax.security.auth.login.Configuration;
 import org.apache.activemq.ActiveMQConnection;
 import org.apache.activemq.ActiveMQConnectionFactory;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
@@ -37,7 +45,10 @@ import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.client.ClientMessage;
 import org.apache.activemq.artemis.api.core.client.ClientSession;
 import org.apache.activemq.artemis.api.core.management.ManagementHelper;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
+import org.apache.activemq.artemis.core.protocol.mqtt.SubscriptionItem;
 import org.apache.activemq.artemis.jms.client.ActiveMQJMSConnectionFactory;
+import org.apache.activemq.artemis.spi.core.security.jaas.GuestLoginModule;
 import org.apache.activemq.command.ActiveMQQueue;
 import org.apache.activemq.command.ActiveMQTopic;
 import org.apache.qpid.jms.JmsConnectionFactory;
@@ -147,8 +158,8 @@ class ProtocolRulesTest {
                 "SUBSCRIBE\nid:1\ndurable-subscription-name:ROOT\ndestination:ROOT.t"
             })
     void aStompClientHasOnlyItsTopics(String frame) throws Exception {
-        assertThat(stomp(frame.replace("ROOT", "own"))).contains("RECEIPT");
-        assertThat(stomp(frame.replace("ROOT", "foreign"))).contains("ERROR");
+        assertThat(stomp(() -> frame.replace("ROOT", "own"))).contains("RECEIPT");
+        assertThat(stomp(() -> frame.replace("ROOT", "foreign"))).contains("ERROR");
     }
 
     @Test
@@ -300,6 +311,105 @@ class ProtocolRulesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theEndOfAFilterWithTwoColonsDeletesNoOtherQueue(boolean wasStoredEarlier) throws Exception {
+        make("foreign.victim", "foreign.victim", RoutingType.ANYCAST);
+        String filter = "own/a::foreign/victim";
+        var connect = MqttMessageBuilders.connect()
+                .clientId("z")
+                .username("bob")
+                .password("key".getBytes(UTF_8))
+                .build();
+        BareClient device = fleet.opened(BareClient.admitted(broker.port(), connect));
+        assertThat(device.subscribe(filter)).isTrue();
+        if (wasStoredEarlier) {
+            MQTTStateManager sessions = MQTTStateManager.getInstance(broker.server());
+            var state = sessions.getSessionStateIfExists("z");
+            state.addSubscription(SubscriptionItem.of(new MqttTopicSubscription(filter, MqttQoS.AT_MOST_ONCE), null));
+            sessions.storeDurableState(state);
+            broker.server().stop();
+            broker.server().start();
+            device = fleet.opened(BareClient.admitted(broker.port(), connect));
+        }
+
+        assertThat(device.send(MqttMessageBuilders.unsubscribe()
+                                .messageId(3)
+                                .addTopicFilter(filter)
+                                .build())
+                        .next(MqttMessageType.UNSUBACK))
+                .isPresent();
+
+        assertThat(broker.server().locateQueue("foreign.victim")).isNotNull();
+        assertThat(broker.server().locateQueue("z.own.a")).isNull();
+    }
+
+    @Test
+    void aLostTopicLeavesAStompConnectionOpen() throws Exception {
+        fleet.addUser("bob", "lost");
+        make("lost", "lost", RoutingType.ANYCAST);
+
+        assertThat(stomp(() -> "SUBSCRIBE\nid:1\ndestination:lost", () -> {
+                    fleet.policies.remove(fleet.db, Subject.user("bob"), Set.of(TopicList.SUBSCRIBE), List.of("lost"));
+                    await(() -> broker.server().locateQueue("lost").getConsumerCount() == 0);
+                    return "SEND\ndestination:own.t";
+                }))
+                .contains("RECEIPT");
+    }
+
+    @Test
+    void aLaterAcceptorWhoseGuestWouldOverruleTwinlogAdmitsNobody() throws Exception {
+        int port = FreePorts.find(1);
+        Configuration.setConfiguration(new Configuration() {
+            @Override
+            public AppConfigurationEntry[] getAppConfigurationEntry(String domain) {
+                return Stream.of(GuestLoginModule.class, TwinlogLoginModule.class)
+                        .map(module -> new AppConfigurationEntry(
+                                module.getName(), LoginModuleControlFlag.SUFFICIENT, Map.of()))
+                        .toArray(AppConfigurationEntry[]::new);
+            }
+        });
+        try (var factory = new ActiveMQJMSConnectionFactory("tcp://127.0.0.1:" + port, "bob", "key")) {
+            broker.server()
+                    .getRemotingService()
+                    .createAcceptor("late", "tcp://127.0.0.1:" + port + "?protocols=CORE;securityDomain=late")
+                    .start();
+            assertThatThrownBy(factory::createConnection).isInstanceOf(JMSException.class);
+        } finally {
+            Configuration.setConfiguration(null);
+        }
+    }
+
+    @Test
+    @KnownBug(journal = "a-queue-still-blocks-a-subscription", failsWith = "whether it may subscribe")
+    void noQueueOfAnotherUserBlocksASubscription() throws Exception {
+        fleet.session(broker, "bob")
+                .createQueue(QueueConfiguration.of("pump.alarms").setAddress("own.t"));
+
+        assertThat(fleet.device(broker, "pump", "office").subscribe("alarms"))
+                .as("whether it may subscribe")
+                .isTrue();
+    }
+
+    @Test
+    @KnownBug(journal = "held-back-messages-stay-in-their-queue", failsWith = "the messages that nobody takes")
+    void aMessageThatIsHeldBackLeavesItsQueue() throws Exception {
+        fleet.addUser("monitor", "+/load");
+        make("loads", "*.load", RoutingType.MULTICAST);
+        ClientSession session = fleet.session(broker, "monitor").start();
+        var consumer = session.createConsumer("loads");
+        fleet.addUser("stats", "$stats/#", "+/load");
+        BareClient source = fleet.device(broker, "source", "stats");
+
+        assertThat(source.publish("$stats/load", "hidden")).isTrue();
+        assertThat(source.publish("pump/load", "plain")).isTrue();
+
+        assertThat(consumer.receive(Fleet.PATIENCE.toMillis()).getAddress()).isEqualTo("pump.load");
+        assertThat(broker.server().locateQueue("loads").peekFirstMessage())
+                .as("the messages that nobody takes")
+                .isNull();
+    }
+
     private static void assertOnlyOwn(OnTopic action) throws Exception {
         action.run("own");
         assertThatThrownBy(() -> action.run("foreign")).hasStackTraceContaining(REFUSAL);
@@ -331,7 +441,9 @@ class ProtocolRulesTest {
         }
     }
 
-    private static String stomp(String frame) throws Exception {
+    /** The answer to the last frame. */
+    @SafeVarargs
+    private static String stomp(Supplier<String>... frames) throws Exception {
         while (true) {
             try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), broker.port());
                     Scanner answers = new Scanner(socket.getInputStream(), UTF_8).useDelimiter("\0")) {
@@ -340,8 +452,12 @@ class ProtocolRulesTest {
                                         + ++connections + "\n\n\0")
                                 .getBytes(UTF_8));
                 if (answers.next().contains("CONNECTED")) {
-                    socket.getOutputStream().write((frame + "\nreceipt:1\n\n\0").getBytes(UTF_8));
-                    return answers.next();
+                    String answer = "";
+                    for (Supplier<String> frame : frames) {
+                        socket.getOutputStream().write((frame.get() + "\nreceipt:1\n\n\0").getBytes(UTF_8));
+                        answer = answers.next();
+                    }
+                    return answer;
                 }
             }
             Thread.sleep(100);

@@ -245,6 +245,32 @@ class SharedQueuesTest {
         assertThat(west.server().locateQueue("sleeper.jobs")).isNotNull();
     }
 
+    @Test
+    void aBackupDoesNotWaitForTheOwnersOfItsPrimary() throws Exception {
+        patiently(() -> west.server().createQueue(anycast("jobs.failover").setExclusive(true), true));
+        fleet.db.put(
+                "fleet_queue_clients",
+                with("id", "jobs.failover").and("broker", "west").and("connection", "of the primary"));
+        ClientSession owner = fleet.session(west, "office");
+
+        assertThat(patiently(() -> owner.createConsumer("jobs.failover")).isClosed())
+                .isFalse();
+    }
+
+    @Test
+    void theQueuesOfABrokerThatScalesDownAreNotShared() throws Exception {
+        Artemis target = fleet.startBroker("target");
+        target.server().stop();
+        target.server().getConfiguration().setClusterUser("brokers").setClusterPassword("key");
+        target.server().start();
+        ClientSession leaving = fleet.session(target, "brokers");
+
+        patiently(() -> Fleet.declare(leaving, anycast("jobs.moved")));
+
+        assertThat(fleet.db.get("fleet_queues", with("name", "jobs.moved"))).isEmpty();
+        target.server().stop();
+    }
+
     private static QueueConfiguration anycast(String name) {
         return QueueConfiguration.of(name).setRoutingType(RoutingType.ANYCAST);
     }

@@ -137,7 +137,8 @@ public final class Queues implements AutoCloseable {
     }
 
     /**
-     * Gives an exclusive queue to a connection, until that releases it. It fails with {@link Denied} if another has it.
+     * Gives an exclusive queue to a connection, until that releases it. It fails with {@link Denied} if another broker has it.
+     * The caller knows that none of its own connections has, so an owner under its name is a past one, as of a backup's primary.
      *
      * @param definition one to {@link #declare} in the same transaction
      */
@@ -153,9 +154,11 @@ public final class Queues implements AutoCloseable {
                 .add(applicant.address);
         // The admission alone would wait a second or two for the owner to leave.
         return open.ownerAsync(queue)
-                .thenCompose(owner -> owner.isPresent()
-                        ? CompletableFuture.failedFuture(new Denied(Denied.Reason.ID_IN_USE, IN_USE))
-                        : open.arrive().admitIfFreeAsync(queue, arguments, applicant.listener))
+                .thenCompose(owner -> owner.isEmpty()
+                        ? open.arrive().admitIfFreeAsync(queue, arguments, applicant.listener)
+                        : !owner.get().broker().equals(broker.name())
+                                ? CompletableFuture.failedFuture(new Denied(Denied.Reason.ID_IN_USE, IN_USE))
+                                : open.arrive().admitAsync(queue, arguments, applicant.listener))
                 .thenApply(Admission::registration)
                 .exceptionallyCompose(Queues::explain);
     }

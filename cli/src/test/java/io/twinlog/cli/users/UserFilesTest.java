@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.twinlog.broker.passwords.PasswordHash;
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.protocol.Failure;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -159,6 +160,14 @@ class UserFilesTest {
     @Test
     void emqxsUsualPbkdf2NeedsNoSetting() throws Exception {
         assertThat(accepts(importedWithPbkdf2(4096), PASSWORD)).isTrue();
+    }
+
+    @Test
+    @KnownBug(journal = "emqx-pbkdf2-passes-for-a-digest", failsWith = "whether its password fits")
+    void emqxsPbkdf2OfOtherRoundsNeedsNoSetting() throws Exception {
+        assertThat(accepts(importedWithPbkdf2(1000), PASSWORD))
+                .as("whether its password fits")
+                .isTrue();
     }
 
     private static ImportedUser importedWithPbkdf2(int rounds) throws Exception {
