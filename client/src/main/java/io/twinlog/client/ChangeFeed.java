@@ -67,7 +67,7 @@ final class ChangeFeed implements Watch.Source {
                     ErrorCode.BAD_REQUEST, "version " + after + " is in the future; the latest is " + now);
         }
         reader.through = now;
-        return reader.readPage(now).thenApply(empty -> {
+        return reader.readPage(now, false).thenApply(empty -> {
             begunUnder = calls.core().catalog().newest();
             reader.noteNode(empty.seen());
             reader.through = after == null ? now : after;
@@ -115,15 +115,19 @@ final class ChangeFeed implements Watch.Source {
                     .scheduleBeyondClose(
                             Math.max(0, askedAt + PERIOD - calls.timing().now()), this::poll);
         } else if (!stopped) {
-            whenDone(reader.readPage(until), page -> {
+            whenDone(reader.readPage(until, false), page -> {
                 if (page.endsBeforeTheLog()) {
                     throw TwinlogException.of(ErrorCode.UNAVAILABLE, "a reset has overtaken the read");
                 }
-                reader.deliver(page, () -> {
-                    awaitsListener = false;
-                    goOn(reader.through.compareTo(until) < 0, until, askedAt);
-                });
-                awaitsListener = true;
+                reader.deliver(
+                        page,
+                        false,
+                        () -> {
+                            awaitsListener = false;
+                            goOn(reader.through.compareTo(until) < 0, until, askedAt);
+                        },
+                        this::onFailure);
+                awaitsListener = !reader.awaitsRoom();
             });
         }
     }

@@ -83,31 +83,22 @@ final class ChangeReader {
     }
 
     /**
-     * It is a gap if a reset has moved changes that the listener may or may not have had. A page that finds no room is dropped,
-     * with {@link ErrorCode#OVERLOADED}.
+     * It is a gap if a reset has moved changes that the listener may or may not have had.
      */
-    CompletableFuture<ChangePage> readPage(Version until) {
+    CompletableFuture<ChangePage> readPage(Version until, boolean fillsGap) {
         if (awaitsRoom()
                 && !calls.core()
                         .pages()
-                        .mayAskAgain(declinedBytes, calls.driver().nanoTime())) {
+                        .mayAskAgain(declinedBytes, fillsGap, calls.driver().nanoTime())) {
             return CompletableFuture.failedFuture(noRoom());
         }
         declinedBytes = 0;
         return calls.call(new Command.ReadChanges(tables, prefix, through, until, seen))
                 .thenApply(result -> {
                     ChangePage page = ChangePageCodec.decode(result.encoded());
-                    checkRoomFor(page);
+
                     return mayRepeat(page) ? ChangePage.gapThrough(page.through(), page.seen()) : page;
                 });
-    }
-
-    private void checkRoomFor(ChangePage page) {
-        long bytes = page.heapBytes();
-        if (bytes > 0 && !calls.core().pages().hasRoom(bytes)) {
-            declinedBytes = bytes;
-            throw noRoom();
-        }
     }
 
     private static TwinlogException noRoom() {
@@ -132,10 +123,21 @@ final class ChangeReader {
         return version.epoch() == epoch && version.position() >= Version.END_OF_EPOCH;
     }
 
-    /** Sends a page to the listener, and goes on, on the event thread, once that has dealt with it. */
-    void deliver(ChangePage page, Runnable then) {
-        take(page);
-        Runnable release = calls.core().pages().hold(page.heapBytes());
+    /** Sends a page to the listener, and goes on, on the event thread, once that has dealt with it. One that finds no room is dropped. */
+    void deliver(ChangePage page, boolean fillsGap, Runnable then, Consumer<Throwable> onDropped) {
+        long bytes = page.heapBytes();
+        Runnable release = calls.core().pages().hold(bytes, fillsGap).orElse(null);
+        if (release == null) {
+            declinedBytes = bytes;
+            onDropped.accept(noRoom());
+            return;
+        }
+        try {
+            take(page);
+        } catch (RuntimeException | OutOfMemoryError error) {
+            release.run();
+            throw error;
+        }
         mailbox.execute(() -> {
             release.run();
             calls.driver().execute(then);

@@ -223,7 +223,7 @@ final class GapFiller implements Subscription.Listener {
 
     private void readPage(Version until) {
         orSkipTo(until, () -> {
-            var unused = reader.readPage(until)
+            var unused = reader.readPage(until, true)
                     .whenComplete((page, error) -> orSkipTo(until, () -> onAnswer(until, page, error)));
         });
     }
@@ -252,7 +252,11 @@ final class GapFiller implements Subscription.Listener {
             reader.take(page);
             onDelivered(until, true);
         } else {
-            reader.deliver(page, () -> orSkipTo(until, () -> onDelivered(until, false)));
+            reader.deliver(
+                    page,
+                    true,
+                    () -> orSkipTo(until, () -> onDelivered(until, false)),
+                    noRoom -> onFailure(until, noRoom));
         }
     }
 

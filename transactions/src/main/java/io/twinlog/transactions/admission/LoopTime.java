@@ -17,7 +17,9 @@ public final class LoopTime {
     private static final long NANOS_PER_TABLE = 500;
 
     private final Map<String, Long> spent = new HashMap<>();
+    /** Nobody counts here with more than it could have by itself, so that its debt holds up no other. */
     private long spentByAll;
+
     private long period = Long.MIN_VALUE;
 
     public synchronized boolean hasRoom(String credential, long nowNanos) {
@@ -38,16 +40,24 @@ public final class LoopTime {
 
     private synchronized void charge(String credential, long nanos, long nowNanos) {
         advanceTo(nowNanos);
-        spent.merge(credential, nanos, Long::sum);
-        spentByAll += nanos;
+        long own = spent.merge(credential, nanos, Long::sum);
+        spentByAll += withinShare(own) - withinShare(own - nanos);
     }
 
+    private static long withinShare(long nanos) {
+        return Math.min(nanos, SHARED_NANOS / 2);
+    }
+
+    /** Each period pays off an equal share of what each credential has spent. */
     private void advanceTo(long nowNanos) {
         long current = Math.floorDiv(nowNanos, PERIOD_NANOS);
         if (current > period) {
+            long share = SHARED_NANOS / (spent.size() + 1);
+            spent.replaceAll((_, own) -> own - (current - period) * share);
+            spent.values().removeIf(own -> own <= 0);
+            spentByAll =
+                    spent.values().stream().mapToLong(LoopTime::withinShare).sum();
             period = current;
-            spent.clear();
-            spentByAll = 0;
         }
     }
 }

@@ -113,6 +113,8 @@ class AmplifiersTest extends EngineScenario {
         });
         assertThat(kept).isLessThan(200 * MEGABYTE);
         assertThat(watches).allMatch(Watch::isPaused);
+        List.copyOf(listeners).forEach(_ -> listeners.remove().run());
+        assertThat(heard.get()).as("megabytes that waited for listeners").isBetween(1, 64);
         cluster.await("every change", () -> {
             while (!listeners.isEmpty()) {
                 listeners.remove().run();
