@@ -27,8 +27,12 @@ import io.twinlog.transactions.state.RedoPage;
 import io.twinlog.transactions.state.TableRef;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -88,9 +92,13 @@ public final class ChangeReads {
     private final BooleanSupplier isWhole;
     private final SequencedSet<Call> waiting = new LinkedHashSet<>();
     private final Places places = new Places(MOST_WAITING);
+    /** The credentials that have calls waiting, in the order of their turns to read. */
+    private final SequencedSet<String> turns = new LinkedHashSet<>();
+
     private @Nullable Read reading;
     private long nextTryNanos;
     private long answeredBytes;
+    private long readEndedNanos = Long.MIN_VALUE;
 
     /** @param isWhole whether the memory state is fit to be read */
     public ChangeReads(
@@ -108,6 +116,7 @@ public final class ChangeReads {
         boolean hasPlace = places.hasRoom(connection.principal(), 1);
         places.add(connection.principal(), 1);
         waiting.add(call);
+        turns.add(connection.principal());
         nextTryNanos = 0;
         orRefuse(call, () -> {
             Failure.checkLimit(command.tables().size(), Limits.TABLES_PER_WATCH, "tables in a watch");
@@ -127,9 +136,14 @@ public final class ChangeReads {
     /** Returns the nanoseconds until it has more to do. */
     public long poll(long nowNanos) {
         while (!waiting.isEmpty() && nowNanos >= waiting.getFirst().giveUpNanos) {
+            Call late = waiting.getFirst();
+            // A client shuns a node that is unavailable, which would move all its watches from one busy node to the
+            // next.
+            boolean isBusy = isReady(late) && nowNanos < readEndedNanos + PATIENCE_NANOS / 2;
             refuse(
-                    waiting.getFirst(),
-                    ErrorCode.UNAVAILABLE.failure("this node could not read its change log in time"));
+                    late,
+                    (isBusy ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE)
+                            .failure("this node could not read its change log in time"));
         }
         if (waiting.isEmpty()) {
             return Long.MAX_VALUE;
@@ -137,13 +151,22 @@ public final class ChangeReads {
         if (nowNanos >= nextTryNanos) {
             nextTryNanos = nowNanos + RETRY_NANOS;
             if (reading == null || nowNanos - reading.startNanos > LONGEST_READ_NANOS) {
-                waiting.stream().filter(this::isReady).findFirst().ifPresent(call -> {
+                nextInTurn().ifPresent(call -> {
+                    turns.addLast(call.connection.principal());
                     nextTryNanos = nowNanos;
                     orRefuse(call, () -> read(call, nowNanos));
                 });
             }
         }
         return Math.max(0, nextTryNanos - nowNanos);
+    }
+
+    private Optional<Call> nextInTurn() {
+        Map<String, Call> oldestReady = new HashMap<>();
+        waiting.forEach(
+                call -> oldestReady.computeIfAbsent(call.connection.principal(), _ -> isReady(call) ? call : null));
+        turns.removeIf(credential -> !places.isHeldBy(credential));
+        return turns.stream().map(oldestReady::get).filter(Objects::nonNull).findFirst();
     }
 
     private boolean isReady(Call call) {
@@ -195,6 +218,7 @@ public final class ChangeReads {
     }
 
     private void onEnded(Read read) {
+        readEndedNanos = clock.nowNanos();
         reading = read.equals(reading) ? null : reading;
         nextTryNanos = 0;
     }

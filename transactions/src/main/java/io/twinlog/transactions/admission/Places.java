@@ -26,6 +26,10 @@ public final class Places {
         held.merge(credential, count, (before, more) -> before + more == 0 ? null : before + more);
     }
 
+    public boolean isHeldBy(String credential) {
+        return held.containsKey(credential);
+    }
+
     public long taken() {
         return taken;
     }

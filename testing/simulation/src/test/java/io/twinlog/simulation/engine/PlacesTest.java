@@ -1,5 +1,6 @@
 package io.twinlog.simulation.engine;
 
+import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -80,5 +81,43 @@ class PlacesTest extends EngineScenario {
 
     private static Command changesBetween(Version after, Version until) {
         return new Command.ReadChanges(List.of(DISK), List.of(), after, until, HistoryPosition.UNKNOWN);
+    }
+
+    @Test
+    void readsOfTheChangeLog() {
+        cluster.await("a change log", () -> manager().node().disk().changeLog().hasBegun());
+        List<Version> versions = many(50, _ -> await(increment(db, "a", DISK)).version());
+        create(counters(diskTable("other")));
+        cluster.runFor(SECOND);
+        RawSession greedy = as("greedy");
+        RawSession modest = as("modest");
+        readOneByOne(greedy, versions);
+        Command read = new Command.ReadChanges(
+                List.of("other"), List.of(), versions.getFirst(), versions.getLast(), HistoryPosition.UNKNOWN);
+
+        assertThat(modest.ask(modest.call(1000, read))).isInstanceOf(Reply.Done.class);
+        assertThat(greedy.all(Reply.Done.class).size()).isLessThan(10);
+        cluster.await("the rest", () -> greedy.all(Reply.Done.class).size() == 49);
+    }
+
+    @Test
+    void aNodeThatHasTooManyReadsOfTheChangeLogIsNotUnavailable() {
+        cluster.await("a change log", () -> follower().node().disk().changeLog().hasBegun());
+        List<Version> versions = many(500, _ -> await(increment(db, "a", DISK)).version()); cluster.runFor(SECOND);
+        RawSession greedy = new RawSession(cluster, follower());
+        readOneByOne(greedy, versions);
+        while (greedy.all(Reply.Failed.class).isEmpty()) {
+            int replies = greedy.replies.size();
+            follower().disks().forEach(disk -> disk.hang(SECOND / 5, true));
+            cluster.await("an answer", () -> greedy.replies.size() > replies);
+        }
+
+        assertThat(greedy.all(Reply.Failed.class)).allMatch(failed -> failed.code() == ErrorCode.OVERLOADED);
+    }
+
+    /** Each begins before the last, so no read serves two. */
+    private static void readOneByOne(RawSession session, List<Version> versions) {
+        List<Version> back = versions.reversed();
+        session.send(many(back.size() - 1, i -> session.call(10_000, changesBetween(back.get(i + 1), back.get(i)))));
     }
 }
