@@ -100,4 +100,25 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <!-- The tarball takes the plugin's jar, so it must wait for that. The folder that ./twinlog builds does without. -->
+      <id>tarball</id>
+      <activation>
+        <property>
+          <name>!package.format</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>io.twinlog</groupId>
+          <artifactId>twinlog-artemis</artifactId>
+          <version>${project.version}</version>
+          <type>pom</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>
