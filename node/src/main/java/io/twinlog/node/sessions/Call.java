@@ -92,6 +92,8 @@ final class Call {
     /** How often it has met a lock. */
     int timesBlocked;
 
+    boolean waitedForLock;
+
     /** What it is charged while it waits. Until it first does, it is paid for with its frame. */
     private final Reservation room;
 
@@ -165,6 +167,11 @@ final class Call {
         return timesBlocked > MOST_BLOCKS;
     }
 
+    /** Whether other transactions want its rows, so that they can only commit one after another. */
+    boolean isContended() {
+        return waitedForLock || (transaction != null && (transaction.hasHotRow || transaction.owner.isInAQueue()));
+    }
+
     /** Whether it takes locks even if it writes no disk table. */
     boolean alwaysLocks() {
         return isPart() || (takesLocks && (operation != null || hasMetLocksOften()));
@@ -186,7 +193,14 @@ final class Call {
     void leaveLines() {
         leaveRunLine();
         answerPass = leave(answerPass);
-        diskPass = leave(diskPass);
+        leaveDiskLine();
+    }
+
+    void leaveDiskLine() {
+        if (diskPass != null) {
+            diskPass.withdraw();
+            diskPass = null;
+        }
     }
 
     static AdmissionQueue.@Nullable Pass leave(AdmissionQueue.@Nullable Pass pass) {
@@ -237,6 +251,6 @@ final class Call {
         prepared = null;
         currentIn = null;
         bookedNanos = NOT_BOOKED;
-        mayHaveRun = wasLookedUp = takesLocks = large = mustBeCurrent = false;
+        mayHaveRun = wasLookedUp = takesLocks = large = mustBeCurrent = waitedForLock = false;
     }
 }

@@ -44,7 +44,9 @@ final class LockingRuns {
         LockingTransaction transaction = worker.transactions.of(call, manager.locks(), tools, nowNanos);
         transaction.checkAlive();
         LockingWorkspace workspace = Objects.requireNonNull(transaction.workspace);
-        workspace.setLocksOneStep(call.encoded.ending() == Command.Ending.CONTINUE_WITH_ONE_STEP_LOCKED);
+        boolean readsHotRow = call.encoded.ending() == Command.Ending.CONTINUE_WITH_ONE_STEP_LOCKED;
+        workspace.setLocksOneStep(readsHotRow);
+        transaction.hasHotRow |= readsHotRow;
         return workspace;
     }
 

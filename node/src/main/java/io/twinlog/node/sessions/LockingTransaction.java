@@ -34,6 +34,9 @@ final class LockingTransaction {
     @Nullable
     Call call;
 
+    /** Whether its client has said that it queues transactions for one of its rows. */
+    boolean hasHotRow;
+
     private final Session session;
     private final LockTable locks;
 

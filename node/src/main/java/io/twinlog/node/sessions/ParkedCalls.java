@@ -72,8 +72,8 @@ final class ParkedCalls {
             return !equals(parked.get(call));
         }
 
-        AdmissionQueue.Pass join(AdmissionQueue.Caller line, long weight, long deadlineNanos) {
-            pass = line.join(weight, deadlineNanos, () -> worker.execute(() -> wake(this)));
+        AdmissionQueue.Pass join(AdmissionQueue.Caller line, long weight, boolean urgent, long deadlineNanos) {
+            pass = line.join(weight, urgent, deadlineNanos, () -> worker.execute(() -> wake(this)));
             return pass;
         }
     }
@@ -166,6 +166,7 @@ final class ParkedCalls {
 
     void awaitRelease(Call call, LockOwner holder) {
         Ticket ticket = new Ticket(call, "a lock");
+        call.waitedForLock = true;
         call.timesBlocked += call.transaction == null ? 1 : 0;
         if (call.transaction == null && call.hasMetLocksOften()) {
             call.takesLocks = true;
@@ -239,7 +240,8 @@ final class ParkedCalls {
         }
         Ticket ticket = new Ticket(call, "its turn to run");
         // A call that may have run would be refused with an unknown outcome, so it waits for as long as it can.
-        call.runPass = ticket.join(call.session.largeRuns, 1, call.mayHaveRun ? Long.MAX_VALUE : call.deadlineNanos);
+        call.runPass =
+                ticket.join(call.session.largeRuns, 1, false, call.mayHaveRun ? Long.MAX_VALUE : call.deadlineNanos);
         return awaitTurn(ticket, call.runPass);
     }
 
@@ -249,7 +251,7 @@ final class ParkedCalls {
         } else if (call.answerPass == null) {
             Ticket ticket = new Ticket(call, "room for its answer");
             ticket.answerBytes = bytes;
-            call.answerPass = ticket.join(call.session.largeAnswers, 1, call.deadlineNanos);
+            call.answerPass = ticket.join(call.session.largeAnswers, 1, false, call.deadlineNanos);
             return awaitTurn(ticket, call.answerPass);
         }
         return true;
@@ -260,8 +262,8 @@ final class ParkedCalls {
             return true;
         }
         Ticket ticket = new Ticket(call, "the disk log");
-        call.diskPass = Call.leave(call.diskPass);
-        call.diskPass = ticket.join(call.session.diskCommits, weight, call.deadlineNanos);
+        call.leaveDiskLine();
+        call.diskPass = ticket.join(call.session.diskCommits, weight, call.isContended(), call.deadlineNanos);
         boolean admitted = awaitTurn(ticket, call.diskPass);
         if (!ticket.isVoid()) {
             countAsDiskWait(ticket);

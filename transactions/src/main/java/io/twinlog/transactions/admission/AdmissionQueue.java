@@ -21,6 +21,9 @@ public final class AdmissionQueue {
     /** Sweeps must delete rows faster than all credentials together write them. */
     private static final int SHARES_OF_OWN_WORK = 4;
 
+    /** The commit before an urgent one leaves its room to the next in line, so the urgent one needs room beyond the quota. */
+    private static final int QUOTAS_IF_URGENT = 2;
+
     private static final Use NO_USE = new Use();
 
     private enum State {
@@ -32,6 +35,9 @@ public final class AdmissionQueue {
     private static final class Use {
         int waitingCallers;
         long admittedWeight;
+
+        /** Where its last urgent call's share of the line ends. */
+        long urgentEnd = Long.MIN_VALUE;
     }
 
     private final Clock clock;
@@ -85,9 +91,10 @@ public final class AdmissionQueue {
 
     private boolean hasRoomFor(Pass pass) {
         long held = pass.caller.use().admittedWeight;
+        int quotas = pass.caller.shares * (pass.urgent ? QUOTAS_IF_URGENT : 1);
         return open
                 && (admittedWeight == 0 || admittedWeight + pass.weight <= capacity)
-                && held + pass.weight <= pass.caller.shares * Math.max(quota.weight(), pass.weight);
+                && held + pass.weight <= quotas * Math.max(quota.weight(), pass.weight);
     }
 
     private boolean isInTime(Pass pass, long waitNanos, long nowNanos) {
@@ -176,20 +183,33 @@ public final class AdmissionQueue {
          * @param onTurn is run on any thread when a pass that waited is admitted, or has become too late. It must not block.
          */
         public Pass join(long weight, long deadlineNanos, Runnable onTurn) {
+            return join(weight, false, deadlineNanos, onTurn);
+        }
+
+        /**
+         * Urgent calls can only pass one after another, and so must not each wait for the whole line. A credential's urgent calls
+         * have turns of their own, and may save up as many as fill the stage.
+         */
+        public Pass join(long weight, boolean urgent, long deadlineNanos, Runnable onTurn) {
             long now = clock.nowNanos();
             synchronized (AdmissionQueue.this) {
                 quota.onAsked(credential, now);
-                Pass pass = new Pass(this, weight, deadlineNanos, onTurn);
+                long place = urgent ? Math.max(front - capacity, use().urgentEnd) : Math.max(front, end);
+                Pass pass = new Pass(this, weight, place, urgent, deadlineNanos, onTurn);
                 if (isBloatedFor(pass, now)) {
                     return pass;
-                } else if (hasRoomFor(pass) && (waiting.isEmpty() || pass.place < waiting.getFirst().place)) {
+                } else if (hasRoomFor(pass) && (waiting.isEmpty() || place < waiting.getFirst().place)) {
                     pass.admit(now);
-                } else if (waitingWeight == 0 || isInTime(pass, forecastNanos(), now)) {
+                } else if (urgent || waitingWeight == 0 || isInTime(pass, forecastNanos(), now)) {
                     pass.setWaiting(true);
                 } else {
                     return pass;
                 }
-                end = pass.place + Math.ceilDiv(weight * Math.max(1, use().waitingCallers), shares);
+                if (urgent) {
+                    use().urgentEnd = place + Math.ceilDiv(weight, shares);
+                } else {
+                    end = place + Math.ceilDiv(weight * Math.max(1, use().waitingCallers), shares);
+                }
                 return pass;
             }
         }
@@ -200,6 +220,7 @@ public final class AdmissionQueue {
         private final Caller caller;
         private final long weight;
         private final long place;
+        private final boolean urgent;
         private final long arrival = ++arrivals;
 
         private final long deadlineNanos;
@@ -207,11 +228,11 @@ public final class AdmissionQueue {
         private long admittedNanos;
         private volatile State state = State.OUT;
 
-        private Pass(Caller caller, long weight, long deadlineNanos, Runnable onTurn) {
+        private Pass(Caller caller, long weight, long place, boolean urgent, long deadlineNanos, Runnable onTurn) {
             this.caller = caller;
             this.weight = weight;
-            this.place = Math.max(front, caller.end);
-
+            this.place = place;
+            this.urgent = urgent;
             this.deadlineNanos = deadlineNanos;
             this.onTurn = onTurn;
         }
@@ -246,12 +267,23 @@ public final class AdmissionQueue {
 
         /** Gives up the place, wherever it is. */
         public void leave() {
+            leave(true);
+        }
+
+        /** The same for a call that has not gone through the stage, so that its stay says nothing of how long that takes. */
+        public void withdraw() {
+            leave(false);
+        }
+
+        private void leave(boolean timed) {
             long now = clock.nowNanos();
             synchronized (AdmissionQueue.this) {
                 if (state == State.ADMITTED) {
                     caller.addUse(0, -weight);
-                    quota.onPassed(weight, now - admittedNanos);
-                    passageNanos += (now - admittedNanos - passageNanos) / PASSAGES_AVERAGED;
+                    if (timed) {
+                        quota.onPassed(weight, now - admittedNanos);
+                        passageNanos += (now - admittedNanos - passageNanos) / PASSAGES_AVERAGED;
+                    }
                 } else if (state == State.WAITING) {
                     setWaiting(false);
                 }

@@ -45,6 +45,38 @@ class AdmissionQueueTest implements Clock {
     }
 
     @Test
+    void anUrgentCallGoesBeforeItsOwnCallersBacklog() {
+        AdmissionQueue.Caller caller = line.newCaller();
+        List<AdmissionQueue.Pass> backlog =
+                Stream.generate(() -> join(caller, 5, NEVER)).limit(100).toList();
+        AdmissionQueue.Pass urgent = caller.join(5, true, NEVER, () -> {});
+        assertThat(urgent.isAdmitted()).as("beyond the capacity").isFalse();
+
+        backlog.getFirst().leave();
+
+        assertThat(urgent.isAdmitted()).isTrue();
+    }
+
+    @Test
+    void aFloodOfUrgentCallsKeepsNoOtherCredentialOut() {
+        AdmissionQueue.Caller greedy = line.newCaller();
+        AdmissionQueue.Caller other = line.newCaller();
+        other.belongTo("other");
+        List<AdmissionQueue.Pass> flood = Stream.generate(() -> greedy.join(10, true, NEVER, () -> {}))
+                .limit(100)
+                .toList();
+        List<AdmissionQueue.Pass> plain =
+                Stream.generate(() -> join(other, 10, NEVER)).limit(100).toList();
+        for (int turn = 0; turn < 100; turn++) {
+            Stream.concat(flood.stream(), plain.stream())
+                    .filter(AdmissionQueue.Pass::isAdmitted)
+                    .toList()
+                    .forEach(AdmissionQueue.Pass::leave);
+        }
+        assertThat(plain).filteredOn(AdmissionQueue.Pass::isOut).hasSizeBetween(48, 52);
+    }
+
+    @Test
     void aCredentialWithManyCallersGetsNoMoreThanOneWithOne() {
         List<AdmissionQueue.Pass> crowd = new ArrayList<>();
         List<AdmissionQueue.Caller> callers =
@@ -116,5 +148,24 @@ class AdmissionQueueTest implements Clock {
 
         assertThat(hasty.isOut()).isTrue();
         assertThat(patient.isAdmitted()).isTrue();
+    }
+
+    @Test
+    void aCallThatWithdrawsDoesNotMakeTheOthersSeemQueued() {
+        AdmissionQueue wide = new AdmissionQueue(this, 640);
+        AdmissionQueue.Caller other = wide.newCaller();
+        other.belongTo("other");
+        AdmissionQueue.Caller caller = wide.newCaller();
+        int admitted = 0;
+        for (int round = 0; round < 10; round++) {
+            join(other, 4, NEVER).withdraw();
+            List<AdmissionQueue.Pass> passes =
+                    Stream.generate(() -> join(caller, 4, NEVER)).limit(100).toList();
+            admitted = (int)
+                    passes.stream().filter(AdmissionQueue.Pass::isAdmitted).count();
+            now += 100_000_000;
+            passes.reversed().forEach(AdmissionQueue.Pass::leave);
+        }
+        assertThat(admitted).as("calls in the stage, which began with two").isGreaterThan(10);
     }
 }
