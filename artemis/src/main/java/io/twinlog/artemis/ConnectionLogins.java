@@ -106,8 +106,13 @@ final class ConnectionLogins {
         Login again = logins.followAgain(login);
         try {
             return blocking.await(again).isPresent() ? again.rights() : Rights.NONE;
-        } catch (TimeoutException outage) {
-            return login.rights();
+        } catch (TimeoutException late) {
+            // If the row was read, only the check of a new hash is late, and Artemis will try the will again.
+            return again.isSlowToCheck()
+                            .handle((isSlow, outage) -> outage == null)
+                            .getNow(false)
+                    ? again.rights()
+                    : login.rights();
         } finally {
             logins.end(again);
         }

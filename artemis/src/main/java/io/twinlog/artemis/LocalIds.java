@@ -25,6 +25,25 @@ final class LocalIds {
     /** The connections that wait for each ID, oldest first, until they or later ones are admitted. */
     private final Map<String, List<Turnstile>> waiting = new HashMap<>();
 
+    /** The IDs whose stored sessions no connection may touch yet. */
+    private final Map<String, CompletableFuture<?>> reserved = new HashMap<>();
+
+    /** See {@link io.twinlog.broker.EndedSessions.Shelf#reserve}. Only one thread may call it. */
+    synchronized boolean reserve(String clientId, CompletableFuture<?> until, Runnable onceFree) {
+        Place place = latest.get(clientId);
+        if (place != null && !place.gone.isDone()) {
+            var unused = place.gone.thenRun(onceFree);
+            return false;
+        }
+        reserved.put(clientId, until);
+        var unused = until.thenRun(() -> free(clientId));
+        return true;
+    }
+
+    private synchronized void free(String clientId) {
+        reserved.remove(clientId);
+    }
+
     synchronized void arrive(String clientId, Turnstile holder, CompletableFuture<?> ended) {
         waiting.computeIfAbsent(clientId, first -> new ArrayList<>(1)).add(holder);
         var unused = ended.thenRun(() -> stopWaiting(clientId, holder, false));
@@ -70,7 +89,10 @@ final class LocalIds {
         if (other != null && (other.admittedAt.compareTo(admittedAt) >= 0 || keepsOut(other.holder, holder))) {
             return Optional.empty();
         }
-        CompletableFuture<?> turn = other == null ? CompletableFuture.completedFuture(true) : other.gone;
+        // An ID is reserved only once its earlier connections are gone.
+        CompletableFuture<?> turn = other == null || other.gone.isDone()
+                ? reserved.getOrDefault(clientId, CompletableFuture.completedFuture(true))
+                : other.gone;
         Place place = new Place(holder, admittedAt, CompletableFuture.allOf(turn, ended), released);
         latest.put(clientId, place);
         var unused = place.gone.runAfterBoth(released, () -> forget(clientId, place));

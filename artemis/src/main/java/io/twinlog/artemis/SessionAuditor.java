@@ -43,7 +43,7 @@ record SessionAuditor(ActiveMQServer server, SessionAudit audit, LocalIds ids, S
     }
 
     /** A broker with no acceptor for MQTT has not loaded its sessions. */
-    private MQTTProtocolManager awaitMqtt() throws InterruptedException {
+    MQTTProtocolManager awaitMqtt() throws InterruptedException {
         while (true) {
             MQTTProtocolManager mqtt =
                     server.isActive() ? ArtemisSide.managersOf(server).findAny().orElse(null) : null;

@@ -12,6 +12,7 @@ import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ICoreMessage;
 import org.apache.activemq.artemis.api.core.Message;
 import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
 import org.apache.activemq.artemis.core.security.CheckType;
 import org.apache.activemq.artemis.core.security.SecurityAuth;
@@ -27,10 +28,12 @@ final class SessionRules {
     private final ActiveMQServer server;
     private final Permissions permissions;
     private final @Nullable SharedQueues queues;
+    private final SubscriptionQueues subscriptions;
     private final Map<ServerSession, Login> logins = new ConcurrentHashMap<>();
     private final Map<Login, Set<ServerSession>> sessions = new ConcurrentHashMap<>();
 
-    SessionRules(ActiveMQServer server, @Nullable SharedQueues queues) {
+    SessionRules(ActiveMQServer server, @Nullable SharedQueues queues, SubscriptionQueues subscriptions) {
+        this.subscriptions = subscriptions;
         this.server = server;
         this.permissions = new Permissions(server);
         this.queues = queues;
@@ -90,6 +93,11 @@ final class SessionRules {
             throws ActiveMQException {
         if (rights != null) {
             permissions.require(client.getRemotingConnection(), rights, action, address, queue);
+        }
+        if (action == CheckType.CONSUME
+                && queue != null
+                && client.getRemotingConnection() instanceof MQTTConnection mqtt) {
+            subscriptions.beforeConsumer(mqtt, queue);
         }
         if (queues != null && queue != null) {
             queues.onAllowed(client, action, queue);

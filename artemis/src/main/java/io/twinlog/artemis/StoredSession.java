@@ -73,10 +73,18 @@ record StoredSession(ActiveMQServer server, MQTTStateManager manager, MQTTSessio
             }
             MQTTSubscriptionManager.cleanSubscriptionQueue(filter, state.getClientId(), server, queue -> {
                 forgetDeliveries(queue);
-                server.destroyQueue(queue, null, false, true);
+                destroyUnlessInUse(queue);
             });
         }
         return !ending.isEmpty();
+    }
+
+    private void destroyUnlessInUse(SimpleString queue) throws Exception {
+        try {
+            server.destroyQueue(queue, null, false, true);
+        } catch (SubscriptionQueues.StillInUse expected) {
+            // It goes with the last of its sessions.
+        }
     }
 
     private void forgetDeliveries(SimpleString queue) {

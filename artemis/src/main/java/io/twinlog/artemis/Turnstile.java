@@ -8,6 +8,7 @@ import io.netty.handler.codec.mqtt.MqttConnAckMessage;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.FutureListener;
@@ -64,6 +65,9 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
 
     private State state = State.NEW;
     private @Nullable MqttConnectMessage connect;
+    /** The client ID that Artemis was given. */
+    private String sessionId = "";
+
     private boolean idIsAssigned;
     private boolean idIsMadeUp;
     private boolean speaksMqtt5;
@@ -152,6 +156,9 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
         } else if (state == State.ADMITTING && !isConnect) {
             held.add(message);
         } else if ((state == State.CONNECTING || state == State.OPEN || replays) && !isConnect) {
+            if (message instanceof MqttSubscribeMessage subscribe) {
+                SubscriptionQueues.onSubscribe(context().channel(), sessionId, subscribe);
+            }
             (resends == null ? Optional.of(message) : resends.filter(message)).ifPresent(artemis::read);
         } else {
             // The protocol allows exactly one CONNECT, and nothing before it.
@@ -246,7 +253,7 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
                 prepareSession(verdict.isStale()),
                 prepared -> then(
                         artemis.stampSession(stamps, clientId(), verdict.newStamp()),
-                        stamped -> passOnAfter(claim.record(List.of(), SessionClaim.StampPlace.BESIDE))));
+                        stamped -> passOnAfter(store.recordClaim(clientId(), claim))));
     }
 
     private void deliverWithoutAdmission(boolean idIsFree) {
@@ -286,6 +293,7 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
         artemis.connect(isCutShort ? Connects.withNoSession(connect()) : connect(), idIsAssigned);
         // A made-up ID leaves the real session as it is, whatever this CONNECT says of its end.
         boolean mayRepeat = sessionLasts && (idIsMadeUp || goesOn);
+        sessionId = clientId();
         connect = null;
         resends = mayRepeat && (onlyDelivers || !isOpen()) ? new Resends(goesOn && !isCutShort) : null;
         replays = true;
@@ -303,7 +311,12 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
     public void write(ChannelHandlerContext unused, Object packet, ChannelPromise promise) {
         // Artemis has just accepted this login. If its second thought lasts, the next CONNECT hears so.
         boolean isSecondThought = state == State.CONNECTING && Refusal.deniesLogin(packet);
-        var unusedWrite = context().write(isSecondThought ? Refusal.UNAVAILABLE.answer(speaksMqtt5) : packet, promise);
+        var unusedWrite = context()
+                .write(
+                        isSecondThought
+                                ? Refusal.UNAVAILABLE.answer(speaksMqtt5)
+                                : SubscriptionQueues.corrected(context().channel(), packet),
+                        promise);
         if (state == State.CONNECTING && packet instanceof MqttConnAckMessage) {
             state = State.OPEN;
             ticket.leave();

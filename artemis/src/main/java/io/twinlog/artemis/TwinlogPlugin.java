@@ -19,6 +19,7 @@ import org.apache.activemq.artemis.core.persistence.OperationContext;
 import org.apache.activemq.artemis.core.postoffice.RoutingStatus;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolHandler;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
 import org.apache.activemq.artemis.core.remoting.impl.netty.NettyConnection;
 import org.apache.activemq.artemis.core.security.SecurityAuth;
 import org.apache.activemq.artemis.core.server.ActivateCallback;
@@ -83,12 +84,15 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
         server.registerActivateCallback(new ActivateCallback() {
             @Override
             public void preActivate() {
+                // A look at the sessions during the last stop has made a manager whose journal is closed.
+                MQTTStateManager.removeInstance(server);
                 start(server);
             }
 
             @Override
             public void activated() {
                 Optional.ofNullable(store).ifPresent(Store::onActive);
+                Optional.ofNullable(store).ifPresent(Store::beforeJoining);
             }
 
             @Override
@@ -147,6 +151,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             // No client may get past unchecked.
             connection.getTransportConnection().close();
         } else {
+            open.subscriptions.onClient();
             WholeFilters filters = new WholeFilters(filter -> open.connectionLogins
                     .loginOf(mqtt, null)
                     .filter(login -> login.rights().maySubscribe(filter))
@@ -280,7 +285,22 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             boolean removeConsumers,
             boolean autoDeleteAddress)
             throws ActiveMQException {
+        Store open = store;
+        if (open != null) {
+            open.subscriptions.beforeDestroy(queue.getName());
+        }
         withQueues(queues -> queues.beforeDestroy(queue, session));
+    }
+
+    @Override
+    public void afterDestroyQueue(
+            Queue queue,
+            SimpleString address,
+            @Nullable SecurityAuth session,
+            boolean checkConsumerCount,
+            boolean removeConsumers,
+            boolean autoDeleteAddress) {
+        Optional.ofNullable(store).ifPresent(open -> open.subscriptions.afterDestroy(queue.getName()));
     }
 
     /** The store of the connection's broker. For a login with none, that of the oldest running plugin whose tables have this name. */

@@ -36,6 +36,7 @@ import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.client.ActiveMQClient;
 import org.apache.activemq.artemis.api.core.client.ClientSession;
 import org.apache.activemq.artemis.api.core.client.ServerLocator;
+import org.apache.activemq.artemis.core.config.ClusterConnectionConfiguration;
 import org.apache.activemq.artemis.core.config.Configuration;
 import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
 import org.apache.activemq.artemis.core.config.impl.SecurityConfiguration;
@@ -50,7 +51,15 @@ import org.apache.activemq.artemis.spi.core.security.jaas.InVMLoginModule;
 final class Fleet {
     static final Duration PATIENCE = Duration.ofSeconds(60);
 
-    record Artemis(ActiveMQServer server, int port) {}
+    record Artemis(ActiveMQServer server, int port) {
+        /** Counts its own queue of this name and those of its peers. */
+        long queuesKnownAs(String name) {
+            return server.getPostOffice()
+                    .getAllBindings()
+                    .filter(binding -> binding.getRoutingName().toString().equals(name))
+                    .count();
+        }
+    }
 
     enum Commits {
         EACH_SEND,
@@ -74,12 +83,44 @@ final class Fleet {
     }
 
     Artemis startBroker(String name) throws Exception {
-        return startBroker(name, modules -> new ActiveMQJAASSecurityManager(InVMLoginModule.class.getName(), modules));
+        return startBroker(name, Fleet::plainSecurity);
+    }
+
+    private static ActiveMQJAASSecurityManager plainSecurity(SecurityConfiguration modules) {
+        return new ActiveMQJAASSecurityManager(InVMLoginModule.class.getName(), modules);
+    }
+
+    /** Two that form a cluster of Artemis's own. */
+    List<Artemis> startPair(String first, String second) throws Exception {
+        int port = FreePorts.find(2);
+        return List.of(
+                start(first, Fleet::plainSecurity, port, joining(port, port + 1)),
+                start(second, Fleet::plainSecurity, port + 1, joining(port + 1, port)));
+    }
+
+    private static Configuration joining(int port, int peer) throws Exception {
+        return new ConfigurationImpl()
+                .setClusterUser("brokers")
+                .setClusterPassword("key")
+                .addConnectorConfiguration("own", "tcp://127.0.0.1:" + port)
+                .addConnectorConfiguration("peer", "tcp://127.0.0.1:" + peer)
+                .addClusterConfiguration(new ClusterConnectionConfiguration()
+                        .setName("pair")
+                        .setConnectorName("own")
+                        .setStaticConnectors(List.of("peer")));
     }
 
     Artemis startBroker(String name, Function<SecurityConfiguration, ActiveMQJAASSecurityManager> security)
             throws Exception {
-        int port = FreePorts.find(1);
+        return start(name, security, FreePorts.find(1), new ConfigurationImpl());
+    }
+
+    private Artemis start(
+            String name,
+            Function<SecurityConfiguration, ActiveMQJAASSecurityManager> security,
+            int port,
+            Configuration configuration)
+            throws Exception {
         TwinlogPlugin plugin = new TwinlogPlugin();
         plugin.init(Map.of(
                 "connect",
@@ -94,7 +135,7 @@ final class Fleet {
                 "true",
                 "queues",
                 "jobs/#"));
-        Configuration configuration = new ConfigurationImpl()
+        configuration
                 .setName(name)
                 .setJMXManagementEnabled(false)
                 .setJournalType(JournalType.NIO)

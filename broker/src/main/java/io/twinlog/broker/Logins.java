@@ -126,9 +126,11 @@ public final class Logins implements AutoCloseable {
         return begin(new Login(Kind.ENABLED, user, new byte[0], null, listener));
     }
 
-    /** {@linkplain #follow Follows} the user of a login that has ended, with its client ID. */
+    /** Checks a login that has ended once more. Its password is hashed only if the row has lost the hash that accepted it. */
     public Login followAgain(Login ended) {
-        return begin(new Login(Kind.ENABLED, ended.user, new byte[0], ended.clientId, () -> {}));
+        Login again = new Login(Kind.PASSWORD_ONCE, ended.user, ended.password, ended.clientId, () -> {});
+        again.match = Optional.ofNullable(ended.grant).map(Login.Grant::hash).orElse(null);
+        return begin(again);
     }
 
     /**

@@ -104,6 +104,11 @@ public final class SessionClaim {
         return holders.isEmpty() ? List.of() : holders.staleBrokers(request.cleanStart() ? broker.name() : null);
     }
 
+    /** The brokers that this very request marks. */
+    List<String> newlyMarked() {
+        return staleOn().stream().filter(other -> !holders.isStaleOn(other)).toList();
+    }
+
     private List<String> storeOf(Collection<String> sharing) {
         return Stream.concat(Stream.of(broker.name()), sharing.stream()).toList();
     }

@@ -1,0 +1,215 @@
+package io.twinlog.artemis;
+
+import io.netty.channel.Channel;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
+import io.netty.handler.codec.mqtt.MqttUnsubAckMessage;
+import io.netty.util.AttributeKey;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.apache.activemq.artemis.api.core.ActiveMQException;
+import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.api.core.RoutingType;
+import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionState;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
+import org.apache.activemq.artemis.core.remoting.impl.netty.NettyConnection;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.utils.CompositeAddress;
+
+/**
+ * Which MQTT sessions use each queue. A queue is one session's or one group's, and lasts while any session has it. Artemis alone
+ * goes by the queue's name, which a client ID and a group can share, and counts only the members that are connected.
+ */
+final class SubscriptionQueues {
+    /** Stops the deletion of a queue as a subscription ends. The subscription has ended all the same. */
+    static final class StillInUse extends ActiveMQException {
+        private static final long serialVersionUID = 1;
+
+        StillInUse(SimpleString queue) {
+            super("the queue " + queue + " stays, since another stored session has it");
+            setStackTrace(new StackTraceElement[0]);
+        }
+    }
+
+    private static final AttributeKey<Boolean> JOINS_NAMESAKE = AttributeKey.valueOf(SubscriptionQueues.class, "joins");
+    private static final AttributeKey<Boolean> LEFT_A_QUEUE = AttributeKey.valueOf(SubscriptionQueues.class, "left");
+    private static final short FAILED = 0x80;
+
+    /** @param clientIds may include some that have left */
+    private record Use(boolean isShared, Set<String> clientIds) {}
+
+    private final ActiveMQServer server;
+    private final Map<SimpleString, Use> uses = new ConcurrentHashMap<>();
+    private volatile boolean hasHadAClient;
+
+    SubscriptionQueues(ActiveMQServer server) {
+        this.server = server;
+    }
+
+    /** A queue's name does not show that a client joins the group which has its own ID as its name. */
+    static void onSubscribe(Channel socket, String clientId, MqttSubscribeMessage packet) {
+        String namesake = MQTTUtil.SHARED_SUBSCRIPTION_PREFIX + clientId + "/";
+        if (packet.payload().topicSubscriptions().stream()
+                .anyMatch(asked -> asked.topicFilter().startsWith(namesake))) {
+            socket.attr(JOINS_NAMESAKE).set(true);
+        }
+    }
+
+    /** Artemis reports {@link StillInUse} as a failure of the UNSUBSCRIBE. */
+    static Object corrected(Channel socket, Object packet) {
+        if (!(packet instanceof MqttUnsubAckMessage answer) || !socket.hasAttr(LEFT_A_QUEUE)) {
+            return packet;
+        }
+        var success =
+                MqttMessageBuilders.unsubAck().packetId(answer.variableHeader().messageId());
+        answer.payload()
+                .unsubscribeReasonCodes()
+                .forEach(code -> success.addReasonCode((code & 0xFF) == FAILED ? 0 : code));
+        return success.build();
+    }
+
+    /** Refuses a new subscription that would get another session's messages. */
+    void beforeConsumer(MQTTConnection client, SimpleString queue) throws ActiveMQSecurityException {
+        String clientId = client.getClientID();
+        SimpleString name = CompositeAddress.extractQueueName(queue);
+        MQTTSessionState own = states().get(clientId);
+        List<String> resumed = own == null ? List.of() : filtersOn(name, own);
+        boolean isShared = resumed.isEmpty()
+                ? !name.startsWith(queueOf(clientId, "")) || socketOf(client).hasAttr(JOINS_NAMESAKE)
+                : MQTTUtil.isSharedSubscription(resumed.get(0));
+        Queue found = server.locateQueue(name);
+        boolean isAnycast = found != null && found.getRoutingType() == RoutingType.ANYCAST;
+        if (!join(name, clientId, isShared, isAnycast || !resumed.isEmpty())) {
+            throw new ActiveMQSecurityException("the queue " + name + " belongs to another subscription");
+        }
+    }
+
+    private boolean join(SimpleString queue, String clientId, boolean isShared, boolean isEntitled) {
+        return uses.compute(queue, (same, old) -> {
+                    boolean fits = old != null && old.isShared && isShared;
+                    if (old == null || !(fits || isUsedBesides(clientId, queue, old))) {
+                        Use first = new Use(isShared, ConcurrentHashMap.newKeySet(1));
+                        first.clientIds.add(clientId);
+                        return first;
+                    } else if (!fits && !isEntitled) {
+                        old.clientIds.remove(clientId);
+                        return old;
+                    }
+                    old.clientIds.add(clientId);
+                    // So a join takes constant time on average, however large its group.
+                    if (ThreadLocalRandom.current().nextInt(old.clientIds.size()) == 0) {
+                        old.clientIds.removeIf(member -> !states().containsKey(member));
+                    }
+                    return new Use(fits, old.clientIds);
+                })
+                .clientIds
+                .contains(clientId);
+    }
+
+    /** A connected session gets its subscription only after its consumer. */
+    private boolean isUsedBesides(String clientId, SimpleString queue, Use use) {
+        return sessionsOf(use)
+                .filter(other -> !other.getClientId().equals(clientId))
+                .anyMatch(
+                        other -> other.isAttached() || !filtersOn(queue, other).isEmpty());
+    }
+
+    /** Whoever ends a subscription holds its session's lock. Other deletions, such as an operator's, go ahead. */
+    void beforeDestroy(SimpleString queue) throws ActiveMQException {
+        beforeAnEnd();
+        Use use = uses.getOrDefault(queue, new Use(false, Set.of()));
+        MQTTSessionState leaver =
+                sessionsOf(use).filter(Thread::holdsLock).findAny().orElse(null);
+        if (leaver == null
+                || sessionsOf(use)
+                        .allMatch(other ->
+                                other.equals(leaver) || filtersOn(queue, other).isEmpty())) {
+            return;
+        }
+        for (String filter : filtersOn(queue, leaver)) {
+            try {
+                // Or a session that expires after a restart would try again for ever.
+                leaver.removeSubscription(filter);
+            } catch (Exception failure) {
+                throw new IllegalStateException(failure);
+            }
+        }
+        MQTTConnection client = MQTTStateManager.getInstance(server).getConnectedClient(leaver.getClientId());
+        if (client != null) {
+            socketOf(client).attr(LEFT_A_QUEUE).set(true);
+        }
+        throw new StillInUse(queue);
+    }
+
+    void afterDestroy(SimpleString queue) {
+        uses.computeIfPresent(queue, (same, use) -> server.locateQueue(queue) == null ? null : use);
+    }
+
+    /** Call it before an MQTT client can act. */
+    void onClient() {
+        if (!hasHadAClient) {
+            synchronized (this) {
+                if (!hasHadAClient) {
+                    load();
+                    hasHadAClient = true;
+                }
+            }
+        }
+    }
+
+    /** A session that ends gives its subscription up before the queue, and would then not be known as the queue's. */
+    void beforeAnEnd() {
+        if (!hasHadAClient) {
+            synchronized (this) {
+                if (uses.isEmpty()) {
+                    load();
+                }
+            }
+        }
+    }
+
+    private void load() {
+        states().forEach((clientId, state) -> filtersOf(state)
+                .forEach(filter ->
+                        join(queueOf(clientId, filter), clientId, MQTTUtil.isSharedSubscription(filter), true)));
+    }
+
+    private Stream<MQTTSessionState> sessionsOf(Use use) {
+        return use.clientIds.stream().map(states()::get).filter(Objects::nonNull);
+    }
+
+    private List<String> filtersOn(SimpleString queue, MQTTSessionState state) {
+        return filtersOf(state)
+                .filter(filter -> queueOf(state.getClientId(), filter).equals(queue))
+                .toList();
+    }
+
+    private static Stream<String> filtersOf(MQTTSessionState state) {
+        return state.getSubscriptionItems().stream()
+                .map(item -> item.getSubscription().topicFilter());
+    }
+
+    private SimpleString queueOf(String clientId, String filter) {
+        return SimpleString.of(CompositeAddress.extractQueueName(MQTTUtil.getCoreQueueFromMqttTopic(
+                CompositeAddress.extractAddressName(filter),
+                clientId,
+                server.getConfiguration().getWildcardConfiguration())));
+    }
+
+    private Map<String, MQTTSessionState> states() {
+        return MQTTStateManager.getInstance(server).getSessionStates();
+    }
+
+    private static Channel socketOf(MQTTConnection client) {
+        return ((NettyConnection) client.getTransportConnection()).getNettyChannel();
+    }
+}

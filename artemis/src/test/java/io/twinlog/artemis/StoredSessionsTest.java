@@ -1,0 +1,199 @@
+package io.twinlog.artemis;
+
+import static io.twinlog.client.Columns.with;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttUnsubAckMessage;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import io.twinlog.broker.Login;
+import io.twinlog.broker.Logins;
+import io.twinlog.broker.passwords.PasswordHash;
+import io.twinlog.bugs.KnownBug;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whose each subscription's queue is, and how long it lasts. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class StoredSessionsTest {
+    private static final byte[] KEY = "key".getBytes(UTF_8);
+
+    private static Fleet fleet;
+    private static Fleet.Artemis east;
+    private static Fleet.Artemis west;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        fleet = new Fleet(folder);
+        List<Fleet.Artemis> pair = fleet.startPair("east", "west");
+        east = pair.get(0);
+        west = pair.get(1);
+    }
+
+    @AfterAll
+    static void stop() throws Exception {
+        fleet.stop();
+    }
+
+    @Test
+    void anEndedSessionGoesThoughItsDeviceNeverReturns() throws Exception {
+        sleeper("pump", "plant");
+        assertThat(lasting("valve").subscribe("plant")).isTrue();
+        fleet.device(west, "pump", "office");
+        fleet.device(west, "valve", "office");
+
+        Fleet.await(() -> !hasQueue("pump.plant") && !hasQueue("valve.plant"));
+        Fleet.await(() -> fleet.db.get("fleet_sessions", with("client", "pump")).isEmpty());
+    }
+
+    @Test
+    void aSessionThatEndedWhileItsBrokerWasDownGoesAtItsStartAndLeavesItsGroupsQueue() throws Exception {
+        sleeper("first", "$share/night/shifts");
+        sleeper("second", "$share/night/shifts");
+        sleeper("second", "letters");
+        assertThat(fleet.device(east, "boss", "office").publish("shifts", "kept"))
+                .isTrue();
+        east.server().stop();
+        fleet.device(west, "second", "office");
+        east.server().start();
+
+        Fleet.await(() -> StoredSession.of(east.server(), "second").isEmpty());
+        assertThat(hasQueue("second.letters")).isFalse();
+        assertThat(hasQueue("night.shifts")).isTrue();
+        assertThat(lasting("first").receive()).isEqualTo("kept");
+    }
+
+    @Test
+    void aRestartKeepsNoManagerOfSessionsWhoseJournalIsClosed() throws Exception {
+        MQTTStateManager first = MQTTStateManager.getInstance(east.server());
+        AtomicReference<MQTTStateManager> late = new AtomicReference<>(first);
+        // A stop waits for this pool after it has dropped its manager.
+        east.server()
+                .getThreadPool()
+                .execute(() -> Fleet.await(() -> !late.updateAndGet(any -> MQTTStateManager.getInstance(east.server()))
+                        .equals(first)));
+        east.server().stop();
+        east.server().start();
+
+        assertThat(MQTTStateManager.getInstance(east.server())).isNotSameAs(late.get());
+    }
+
+    @Test
+    void aGroupsQueueLastsUntilItsLastStoredMemberEnds() throws Exception {
+        String filter = "$share/workers/tasks";
+        sleeper("ada", filter);
+        sleeper("bob", filter);
+        BareClient guest = fleet.opened(new BareClient(east.port()));
+        assertThat(guest.send(as("guest").protocolVersion(MqttVersion.MQTT_5).build())
+                        .answer())
+                .isZero();
+        assertThat(guest.subscribe(filter)).isTrue();
+        guest.send(MqttMessageBuilders.unsubscribe()
+                .messageId(3)
+                .addTopicFilter(filter)
+                .build());
+        var answer = (MqttUnsubAckMessage) guest.next(MqttMessageType.UNSUBACK).orElseThrow();
+        assertThat(answer.payload().unsubscribeReasonCodes()).containsExactly((short) 0);
+        assertThat(guest.publish("tasks", "kept")).isTrue();
+        fleet.device(west, "bob", "office");
+        lasting("bob");
+
+        assertThat(hasQueue("workers.tasks")).isTrue();
+        assertThat(lasting("ada").receive()).isEqualTo("kept");
+        fleet.device(east, "ada", "office");
+        assertThat(hasQueue("workers.tasks")).isFalse();
+    }
+
+    @Test
+    void noGroupOrOtherIdGetsASessionsQueue() throws Exception {
+        sleeper("meter", "news");
+        BareClient other = fleet.device(east, "other::meter", "office");
+        assertThat(other.publish("news", "own")).isTrue();
+
+        assertThat(other.subscribe("$share/meter/news")).isFalse();
+        assertThat(other.subscribe("news")).isFalse();
+        assertThat(lasting("meter").receive()).isEqualTo("own");
+    }
+
+    @Test
+    void aClientMayJoinTheGroupThatHasItsName() throws Exception {
+        sleeper("helper", "$share/crew/chores");
+        assertThat(lasting("crew").subscribe("$share/crew/chores")).isTrue();
+    }
+
+    @Test
+    void theLoginOfADelayedWillNeedsItsPasswordButNotItsHash() {
+        fleet.addUser("leaver", "#");
+        Logins logins =
+                TwinlogPlugin.storeOf("fleet", null).orElseThrow().broker.logins();
+        Login ended = logins.open("leaver", KEY, "gone", () -> {});
+        ended.verdict().join();
+        logins.end(ended);
+
+        setPassword("leaver", KEY);
+        assertThat(logins.followAgain(ended).verdict().join()).isEqualTo(Login.Verdict.ACCEPTED);
+        setPassword("leaver", "new".getBytes(UTF_8));
+        assertThat(logins.followAgain(ended).verdict().join()).isEqualTo(Login.Verdict.BAD_USER);
+    }
+
+    @Test
+    @KnownBug(journal = "a-late-broker-keeps-an-ended-session", failsWith = "the ended session's queue")
+    void aCleanStartIsAnsweredOnlyOnceTheEndedSessionIsOutOfReach() throws Exception {
+        sleeper("late", "orders");
+        synchronized (StoredSession.of(east.server(), "late").orElseThrow().state()) {
+            fleet.device(west, "late", "office");
+            assertThat(hasQueue("late.orders")).as("the ended session's queue").isFalse();
+        }
+    }
+
+    @Test
+    @KnownBug(journal = "a-queues-name-is-guarded-on-one-broker", failsWith = "the group is let in")
+    void noGroupOnAnotherBrokerGetsTheNameOfASessionsQueue() throws Exception {
+        sleeper("gauge", "alerts");
+        Fleet.await(() -> west.queuesKnownAs("gauge.alerts") == 1);
+        assertThat(fleet.device(west, "stranger", "office").subscribe("$share/gauge/alerts"))
+                .as("the group is let in")
+                .isFalse();
+    }
+
+    private static void setPassword(String user, byte[] password) {
+        fleet.db.put(
+                "fleet_users",
+                with("name", user)
+                        .and("enabled", true)
+                        .and("roles", "devices")
+                        .and("keyHash", PasswordHash.of(password, 1).text()));
+    }
+
+    private static boolean hasQueue(String name) {
+        return east.server().locateQueue(name) != null;
+    }
+
+    private static void sleeper(String clientId, String filter) throws IOException {
+        try (BareClient device = lasting(clientId)) {
+            assertThat(device.subscribe(filter)).isTrue();
+        }
+        Fleet.await(() -> fleet.db.get("fleet_clients", with("id", clientId)).isEmpty());
+    }
+
+    private static BareClient lasting(String clientId) throws IOException {
+        return fleet.opened(BareClient.admitted(east.port(), as(clientId).build()));
+    }
+
+    private static MqttMessageBuilders.ConnectBuilder as(String clientId) {
+        return MqttMessageBuilders.connect()
+                .clientId(clientId)
+                .username("office")
+                .password(KEY);
+    }
+}
