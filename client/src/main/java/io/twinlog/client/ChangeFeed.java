@@ -167,7 +167,7 @@ final class ChangeFeed implements Watch.Source {
 
     @Override
     public boolean isPaused() {
-        return awaitsListener || reader.awaitsRoom();
+        return awaitsListener || reader.isPaused();
     }
 
     @Override

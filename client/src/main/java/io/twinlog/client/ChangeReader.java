@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A watch's place in the change log. It turns pages of that log into events. Only the event thread may use it. */
 final class ChangeReader {
@@ -43,6 +44,9 @@ final class ChangeReader {
 
     /** The size of the last page, if that found no room. */
     private volatile long declinedBytes;
+
+    /** Until when it counts as waiting for a node that was too busy for the last call. */
+    private volatile long awaitsTurnUntil;
 
     ChangeReader(Calls calls, List<String> tables, List<Value> prefix, Mailbox mailbox, Consumer<WatchEvent> listener) {
         this.calls = calls.inEpoch(0).onAnyNode().regardless();
@@ -77,6 +81,11 @@ final class ChangeReader {
         notePublished(start, 0);
     }
 
+    /** Any thread may ask. */
+    boolean isPaused() {
+        return calls.timing().now() < awaitsTurnUntil || awaitsRoom();
+    }
+
     /** Whether it waits for listeners to finish with earlier changes. Any thread may ask. */
     boolean awaitsRoom() {
         return declinedBytes > 0;
@@ -94,11 +103,31 @@ final class ChangeReader {
         }
         declinedBytes = 0;
         return calls.call(new Command.ReadChanges(tables, prefix, through, until, seen))
+                .whenComplete((result, error) -> noteAnswer(error))
                 .thenApply(result -> {
                     ChangePage page = ChangePageCodec.decode(result.encoded());
 
                     return mayRepeat(page) ? ChangePage.gapThrough(page.through(), page.seen()) : page;
                 });
+    }
+
+    private void noteAnswer(@Nullable Throwable error) {
+        boolean isBusy = error != null
+                && TwinlogException.unwrap(error) instanceof TwinlogException refusal
+                && refusal.code() == ErrorCode.OVERLOADED;
+        awaitsTurnUntil = isBusy ? calls.timing().now() + 2 * calls.timeoutNanos() : 0;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Only the very definitions that the catalog holds cost nothing.
+    private long weigh(ChangePage page) {
+        Schema held = calls.core().catalog().newest();
+        return page.heapBytes()
+                + page.runs().stream()
+                        .map(ChangePage.Run::table)
+                        .filter(table -> held.withId(table.id()) != table)
+                        .distinct()
+                        .mapToLong(Table::heapBytes)
+                        .sum();
     }
 
     private static TwinlogException noRoom() {
@@ -125,7 +154,7 @@ final class ChangeReader {
 
     /** Sends a page to the listener, and goes on, on the event thread, once that has dealt with it. One that finds no room is dropped. */
     void deliver(ChangePage page, boolean fillsGap, Runnable then, Consumer<Throwable> onDropped) {
-        long bytes = page.heapBytes();
+        long bytes = weigh(page);
         Runnable release = calls.core().pages().hold(bytes, fillsGap).orElse(null);
         if (release == null) {
             declinedBytes = bytes;

@@ -60,8 +60,8 @@ final class GapFiller implements Subscription.Listener {
         return fillingUntil != null;
     }
 
-    boolean awaitsRoom() {
-        return isFilling() && reader.awaitsRoom();
+    boolean isPaused() {
+        return isFilling() && reader.isPaused();
     }
 
     @Override

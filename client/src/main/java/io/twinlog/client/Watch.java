@@ -116,7 +116,7 @@ public final class Watch implements AutoCloseable {
         return !closed && source.isFollowing();
     }
 
-    /** Whether it waits for listeners, its own or others, to finish with earlier changes. */
+    /** Whether it waits for listeners, its own or others, to finish with earlier changes, or for its turn to read the change log. */
     public boolean isPaused() {
         return !closed && source.isPaused();
     }
@@ -200,7 +200,7 @@ public final class Watch implements AutoCloseable {
 
         @Override
         public boolean isPaused() {
-            return subscription.awaitsRoom() || filler.awaitsRoom();
+            return subscription.awaitsRoom() || filler.isPaused();
         }
 
         @Override

@@ -3,6 +3,7 @@ package io.twinlog.protocol;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -239,16 +240,13 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
 
     /** A table as it was, without the columns that it has lost since, whose values are blank wherever they leave a node. */
     public static Table lessDropped(Table then, Table now) {
-        Table table = then;
-        for (int slot = 0; slot < Math.min(then.slotCount(), now.slotCount()); slot++) {
-            String name = then.columnAt(slot).name();
-            if (now.isDropped(slot) && !then.isDropped(slot)) {
-                List<Index> others = table.indexes().stream()
-                        .filter(index -> !index.definition().columns().contains(name))
-                        .toList();
-                table = TableChange.NONE.drop(name).applyTo(table.withIndexes(others));
-            }
-        }
-        return table;
+        List<String> names = IntStream.range(0, Math.min(then.slotCount(), now.slotCount()))
+                .filter(slot -> now.isDropped(slot) && !then.isDropped(slot))
+                .mapToObj(slot -> then.columnAt(slot).name())
+                .toList();
+        List<Index> others = then.indexes().stream()
+                .filter(index -> Collections.disjoint(index.definition().columns(), names))
+                .toList();
+        return names.isEmpty() ? then : TableChange.dropped(then.withIndexes(others), names);
     }
 }

@@ -31,6 +31,9 @@ public final class Table {
 
     private static final byte[] ENCODED_NULL = {Values.NULL};
 
+    private static final int HEAP_BYTES = 1024;
+    private static final int COLUMN_HEAP_BYTES = 160;
+
     private record Label(int id, String name) {}
 
     private final int id;
@@ -242,6 +245,11 @@ public final class Table {
     public Failure wrongType(int slot, int givenTag) {
         return ErrorCode.WRONG_TYPE.failure("column " + columnAt(slot).name() + " of table " + name() + " takes "
                 + columnAt(slot).type().label() + ", not " + Values.typeName(givenTag));
+    }
+
+    /** About what a copy of it takes of the heap. */
+    public long heapBytes() {
+        return 3L * encoded.length + (long) COLUMN_HEAP_BYTES * (slots.size() + indexes.size()) + HEAP_BYTES;
     }
 
     public int encodedBytes() {

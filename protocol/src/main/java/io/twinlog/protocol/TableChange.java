@@ -1,6 +1,7 @@
 package io.twinlog.protocol;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -59,10 +60,7 @@ public record TableChange(List<String> drops, List<Addition> additions, Map<Stri
                 Math.max(drops.size(), Math.max(additions.size(), renames.size())),
                 Limits.COLUMNS,
                 "columns to drop, to add or to rename");
-        Table changed = table;
-        for (String column : drops) {
-            changed = dropped(changed, column);
-        }
+        Table changed = dropped(table, drops);
         List<Addition> underFreedNames = new ArrayList<>();
         for (Addition addition : additions) {
             String name = addition.column().name();
@@ -84,7 +82,18 @@ public record TableChange(List<String> drops, List<Addition> additions, Map<Stri
                 .anyMatch(column -> column.name().equals(name));
     }
 
-    private static Table dropped(Table table, String name) {
+    static Table dropped(Table table, List<String> names) {
+        Map<String, String> hidden = new HashMap<>();
+        for (String name : names) {
+            checkMayDrop(table, name);
+            if (hidden.put(name, Layout.HIDDEN + table.slotOf(name)) != null) {
+                throw table.definition().noSuchColumn(name);
+            }
+        }
+        return names.isEmpty() ? table : withNames(table, hidden);
+    }
+
+    private static void checkMayDrop(Table table, String name) {
         table.definition().column(name);
         if (table.slotOf(name) < table.keyColumns()) {
             throw ErrorCode.BAD_REQUEST.failure("column " + name + " is in the key of table " + table.name());
@@ -95,7 +104,6 @@ public record TableChange(List<String> drops, List<Addition> additions, Map<Stri
                         + index.definition().name() + "; drop that first");
             }
         }
-        return withNames(table, Map.of(name, Layout.HIDDEN + table.slotOf(name)));
     }
 
     private static Table added(Table table, Addition addition) {

@@ -28,10 +28,12 @@ import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.ReplacedRows;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
+import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Condition;
 import io.twinlog.protocol.program.Expression;
+import io.twinlog.protocol.wire.ChangePageCodec;
 import io.twinlog.protocol.wire.FrameWriter;
 import io.twinlog.simulation.SimulatedNode;
 import java.lang.reflect.Proxy;
@@ -88,16 +90,72 @@ class AmplifiersTest extends EngineScenario {
         return lastAndMost[1];
     }
 
-    @Test
-    void busyListenersOfTheChangeLogHoldNoMoreThanTheirQuotaAndMissNothing() {
-        Queue<Runnable> listeners = new ArrayDeque<>();
+    /** Its listeners run only when they are taken from the queue. */
+    private Twinlog connectWithBusy(Queue<Runnable> listeners) {
         Driver busy = (Driver) Proxy.newProxyInstance(
                 Driver.class.getClassLoader(),
                 new Class<?>[] {Driver.class},
                 (_, method, arguments) -> method.getName().equals("offload")
                         ? listeners.add((Runnable) arguments[0])
                         : method.invoke(process(), arguments));
-        Twinlog client = Twinlog.options(List.of(follower().seat().address())).connect(busy);
+        return Twinlog.options(List.of(follower().seat().address())).connect(busy);
+    }
+
+    @Test
+    void pagesOfTheChangeLogPayForTheirFormerDefinitions() {
+        List<String> tables = many(50, number -> "t" + number);
+        tables.forEach(this::createWide);
+        Version before = await(increment(db, "a", DISK)).version();
+        for (String table : tables) {
+            await(increment(db, "a", table));
+            await(db.tables().changeAsync(table, TableChange.NONE.add("more", INT64, Value.NULL)));
+            await(increment(db, "a", table));
+        }
+        Twinlog client = connectWithBusy(new ArrayDeque<>());
+
+        long kept = HeapTest.keptBy(() -> {
+            many(80, _ -> await(client.watchAsync(tables, before, _ -> {})));
+            cluster.runFor(2 * SECOND);
+        });
+
+        assertThat(kept).isLessThan(100 * MEGABYTE);
+    }
+
+    @Test
+    void aPageHidesManyDroppedColumnsAtTheCostOfOne() {
+        createWide("wide");
+        Version before = await(increment(db, "a", DISK)).version();
+        for (int i = 0; i < 50; i++) {
+            await(increment(db, "a", "wide"));
+            TableChange drops = TableChange.NONE;
+            for (int column = 5 * i; column < 5 * i + 5; column++) {
+                drops = drops.drop("c" + column);
+            }
+            await(db.tables().changeAsync("wide", drops));
+        }
+        Version now = await(increment(db, "a", "wide")).version();
+        cluster.runFor(SECOND);
+        RawSession reader = new RawSession(cluster, follower());
+        Request.Call read = reader.call(
+                1000, new Command.ReadChanges(List.of("wide"), List.of(), before, now, HistoryPosition.UNKNOWN));
+
+        assertThat(HeapTest.allocatedBy(() -> reader.ask(read))).isLessThan(100 * MEGABYTE);
+        assertThat(ChangePageCodec.decode(
+                                reader.all(Reply.Done.class).getFirst().result())
+                        .runs())
+                .hasSizeGreaterThan(30);
+    }
+
+    private void createWide(String name) {
+        TableBuilder table = counters(diskTable(name));
+        many(250, number -> table.column("c" + number, INT64));
+        create(table);
+    }
+
+    @Test
+    void busyListenersOfTheChangeLogHoldNoMoreThanTheirQuotaAndMissNothing() {
+        Queue<Runnable> listeners = new ArrayDeque<>();
+        Twinlog client = connectWithBusy(listeners);
         AtomicInteger heard = new AtomicInteger();
         List<Watch> watches = many(
                 40,

@@ -4,6 +4,7 @@ import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.Watch;
 import io.twinlog.ports.Access;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
@@ -103,7 +104,8 @@ class PlacesTest extends EngineScenario {
     @Test
     void aNodeThatHasTooManyReadsOfTheChangeLogIsNotUnavailable() {
         cluster.await("a change log", () -> follower().node().disk().changeLog().hasBegun());
-        List<Version> versions = many(500, _ -> await(increment(db, "a", DISK)).version()); cluster.runFor(SECOND);
+        List<Version> versions = many(500, _ -> await(increment(db, "a", DISK)).version());
+        cluster.runFor(SECOND);
         RawSession greedy = new RawSession(cluster, follower());
         readOneByOne(greedy, versions);
         while (greedy.all(Reply.Failed.class).isEmpty()) {
@@ -113,6 +115,25 @@ class PlacesTest extends EngineScenario {
         }
 
         assertThat(greedy.all(Reply.Failed.class)).allMatch(failed -> failed.code() == ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void aWatchThatWaitsForItsTurnIsPausedAndNotCutOff() {
+        Version start = await(increment(db, "a", DISK)).version();
+        Watch watch = await(connectWithoutRetries().watchAsync(List.of(DISK), null, _ -> {}));
+        Command never = changesBetween(start, new Version(start.epoch(), start.position() + 1_000_000));
+        List<RawSession> crowd = cluster.nodes().stream()
+                .map(node -> new RawSession(cluster, node))
+                .toList();
+        for (int i = 0; i < 6; i++) {
+            crowd.forEach(session -> session.send(many(200, _ -> session.call(10_000, never))));
+            cluster.runFor(SECOND / 20);
+        }
+        await(increment(db, "a", DISK));
+        cluster.runFor(SECOND);
+
+        assertThat(watch.isPaused()).isTrue();
+        cluster.await("its turn", () -> !watch.isPaused());
     }
 
     /** Each begins before the last, so no read serves two. */
