@@ -9,6 +9,7 @@ import io.twinlog.transactions.execute.MemoryQuota;
 import io.twinlog.transactions.locks.LockOwner;
 import io.twinlog.transactions.locks.LockTable;
 import io.twinlog.transactions.state.CallId;
+import io.twinlog.transactions.state.ClientRecord;
 import io.twinlog.transactions.state.CommitTime;
 import io.twinlog.transactions.state.DiskCommand;
 import io.twinlog.transactions.state.DiskState;
@@ -112,7 +113,8 @@ final class DiskCommits implements DiskCommitQueue {
         context.disk().outcomes().keySet().forEach(this::noteSequence);
         this.outcomeRoom = new OutcomeQuota(context.clock(), context.settings().pendingBytes());
         context.disk().outcomes().forEach((call, outcome) -> {
-            outcomeRoom.take(call.clientId(), outcome.result().length);
+            ClientRecord client = context.memory().outcomes().session(call.clientId());
+            outcomeRoom.take(call.clientId(), client == null ? "" : client.principal(), outcome.result().length);
             outcomeRoom.onPublished(call.clientId(), outcome.result().length);
         });
         this.context = context;
@@ -148,8 +150,8 @@ final class DiskCommits implements DiskCommitQueue {
     }
 
     @Override
-    public boolean checkRoom(long clientId, int resultBytes) {
-        if (outcomeRoom.admits(clientId, resultBytes)) {
+    public boolean checkRoom(long clientId, String credential, int resultBytes) {
+        if (outcomeRoom.admits(clientId, credential, resultBytes)) {
             return true;
         } else if (outcomeRoom.willAdmit(clientId, resultBytes)) {
             return false;
@@ -158,10 +160,10 @@ final class DiskCommits implements DiskCommitQueue {
     }
 
     @Override
-    public void takeRoom(long clientId, int resultBytes) {
+    public void takeRoom(long clientId, String credential, int resultBytes) {
         // The store's own work leaves no outcome.
         if (clientId != 0) {
-            outcomeRoom.take(clientId, resultBytes);
+            outcomeRoom.take(clientId, credential, resultBytes);
         }
     }
 

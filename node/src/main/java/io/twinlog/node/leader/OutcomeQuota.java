@@ -2,6 +2,8 @@ package io.twinlog.node.leader;
 
 import io.twinlog.ports.Clock;
 import io.twinlog.transactions.execute.MemoryQuota;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -24,6 +26,7 @@ final class OutcomeQuota {
     private static final long RECOUNT_NANOS = PATIENCE_NANOS / 10;
 
     private static final class Share {
+        final String credential;
         long held;
 
         /** The part of it whose commits are published, which only the client can free. */
@@ -32,16 +35,21 @@ final class OutcomeQuota {
         /** When it began to owe, or last freed some. */
         long owingSinceNanos;
 
+        Share(String credential) {
+            this.credential = credential;
+        }
+
         long overdue(long nowNanos) {
             return nowNanos - owingSinceNanos > PATIENCE_NANOS ? owed : 0;
         }
     }
 
-    private static final Share NOTHING = new Share();
+    private static final Share NOTHING = new Share("");
 
     private final Clock clock;
     private final long capacity;
     private final Long2ObjectHashMap<Share> byClient = new Long2ObjectHashMap<>();
+    private final Map<String, Long> byCredential = new HashMap<>();
     private long total;
     private long totalOverdue;
     private long nextCountNanos = Long.MIN_VALUE;
@@ -51,8 +59,10 @@ final class OutcomeQuota {
         this.capacity = capacity;
     }
 
-    synchronized boolean admits(long clientId, int resultBytes) {
-        return fits(resultBytes, byClient.getOrDefault(clientId, NOTHING).held, total);
+    synchronized boolean admits(long clientId, String credential, int resultBytes) {
+        return fits(resultBytes, byClient.getOrDefault(clientId, NOTHING).held, total)
+                || MemoryQuota.isWithinReserve(
+                        byCredential.getOrDefault(credential, 0L), weightOf(resultBytes), total, capacity);
     }
 
     /** Whether it would admit the result once the commits on their way have ended, and live clients have confirmed. */
@@ -75,9 +85,14 @@ final class OutcomeQuota {
         return (long) OUTCOME_BYTES + resultBytes;
     }
 
-    synchronized void take(long clientId, int resultBytes) {
-        byClient.computeIfAbsent(clientId, (long _) -> new Share()).held += weightOf(resultBytes);
-        total += weightOf(resultBytes);
+    synchronized void take(long clientId, String credential, int resultBytes) {
+        count(byClient.computeIfAbsent(clientId, (long _) -> new Share(credential)), weightOf(resultBytes));
+    }
+
+    private void count(Share share, long bytes) {
+        share.held += bytes;
+        total += bytes;
+        byCredential.merge(share.credential, bytes, (before, more) -> before + more == 0 ? null : before + more);
     }
 
     /** Does nothing for the store's own work, which takes no room. */
@@ -90,9 +105,8 @@ final class OutcomeQuota {
     }
 
     synchronized void giveBack(long clientId, int resultBytes) {
-        Share share = byClient.computeIfAbsent(clientId, (long _) -> new Share());
-        total -= weightOf(resultBytes);
-        share.held -= weightOf(resultBytes);
+        Share share = byClient.computeIfAbsent(clientId, (long _) -> new Share(""));
+        count(share, -weightOf(resultBytes));
         share.owed -= weightOf(resultBytes);
         share.owingSinceNanos = clock.nowNanos();
         if (share.held == 0) {

@@ -34,10 +34,10 @@ public interface DiskCommitQueue {
      * From any thread. Returns true if a commit with such a result can be taken now, and false if it should wait for
      * earlier ones. Throws a {@link io.twinlog.protocol.Failure} if waiting is unlikely to help.
      */
-    boolean checkRoom(long clientId, int resultBytes);
+    boolean checkRoom(long clientId, String credential, int resultBytes);
 
     /** From any thread, for a commit that will be submitted. */
-    void takeRoom(long clientId, int resultBytes);
+    void takeRoom(long clientId, String credential, int resultBytes);
 
     /** On the loop, once the entries of the memory log hold all that the transaction read. */
     void submit(Commit commit);

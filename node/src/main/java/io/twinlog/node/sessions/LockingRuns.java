@@ -91,10 +91,11 @@ final class LockingRuns {
     private boolean hasRoomOnDisk(Call call, LockingWorkspace run, int resultBytes) {
         DiskCommitQueue log = manager.diskLog();
         long clientId = clientIdOf(call);
+        String credential = call.session.link().principal();
         log.checkDisks();
-        if (!log.checkRoom(clientId, resultBytes)) {
+        if (!log.checkRoom(clientId, credential, resultBytes)) {
             run.discard();
-            worker.parked.awaitRoomForResult(call, resultBytes, () -> log.checkRoom(clientId, resultBytes));
+            worker.parked.awaitRoomForResult(call, resultBytes, () -> log.checkRoom(clientId, credential, resultBytes));
             return false;
         }
         long weight = place.budget.diskLog().capacity() / MOST_DISK_COMMITS + run.commitBytes() + resultBytes;
@@ -141,7 +142,7 @@ final class LockingRuns {
             return false;
         }
         transaction.owner.onDiskCommit();
-        manager.diskLog().takeRoom(clientIdOf(call), result.size());
+        manager.diskLog().takeRoom(clientIdOf(call), call.session.link().principal(), result.size());
         answers.addDiskCommit(
                 manager.diskLog(),
                 new DiskCommitQueue.Commit(

@@ -22,7 +22,6 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Listens on a seat's address, and tells nodes from clients by the first four bytes that they send. */
@@ -42,7 +41,7 @@ public final class SeatPort implements AutoCloseable {
     private final EventLoopGroup acceptors = Sockets.threads("acceptor", ACCEPTORS);
 
     private final CloseOnError errors = new CloseOnError();
-    private final AtomicInteger clientCount = new AtomicInteger();
+    private final ClientPlaces clients;
     private final int strangerPlaces = OpenFileBudget.ofThisProcess().strangers();
     private final UnidentifiedConnections strangers;
     /** Empty without TLS. */
@@ -56,7 +55,8 @@ public final class SeatPort implements AutoCloseable {
         this.peers = peers;
         this.workers = workers;
         this.guard = guard;
-        strangers = new UnidentifiedConnections(strangerPlaces, () -> guard.maxClients() - clientCount.get());
+        clients = new ClientPlaces(guard.maxClients());
+        strangers = new UnidentifiedConnections(strangerPlaces, clients::free);
         Tls tls = guard.tls();
         if (tls != null) {
             acceptors.forEach(thread -> handshakes.put(thread, new Handshakes(thread, tls, ACCEPTORS)));
@@ -155,13 +155,12 @@ public final class SeatPort implements AutoCloseable {
 
         private Authenticator counting(Channel channel, int sockets) {
             return (token, onRevoked) -> {
-                if (clientCount.addAndGet(sockets) > guard.maxClients()) {
-                    clientCount.addAndGet(-sockets);
+                Access access = guard.authenticator().admit(token, onRevoked);
+                if (!clients.admit(access.principal(), channel, sockets)) {
+                    access.close();
                     throw ErrorCode.OVERLOADED.failure(
                             "the node has its limit of " + guard.maxClients() + " client connections");
                 }
-                channel.closeFuture().addListener(_ -> clientCount.addAndGet(-sockets));
-                Access access = guard.authenticator().admit(token, onRevoked);
                 onOpen.run();
                 return access;
             };

@@ -3,6 +3,7 @@ package io.twinlog.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.twinlog.ports.Access;
 import io.twinlog.ports.Authenticator;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Command;
@@ -116,6 +117,26 @@ class ClientsTest {
         });
         entered.acquireUninterruptibly();
         return thaw;
+    }
+
+    @Test
+    void aCredentialThatHasTakenEveryConnectionGivesWayToAnother() throws Exception {
+        List<RawClient> greedy = new ArrayList<>();
+        try (TestEndpoint small =
+                new TestEndpoint(0, new SeatPort.Guard(null, (token, _) -> Access.unchecked(token), 5))) {
+            for (int i = 0; i <= 5; i++) {
+                greedy.add(new RawClient(small.port).hello("greedy"));
+                assertThat(greedy.getLast().next()).isInstanceOf(i < 5 ? Reply.Welcome.class : Reply.Rejected.class);
+            }
+            try (RawClient modest = new RawClient(small.port).hello("modest")) {
+                assertThat(modest.next()).isInstanceOf(Reply.Welcome.class);
+            }
+            assertThat(greedy.get(4).closedByNode()).isTrue();
+        } finally {
+            for (RawClient client : greedy) {
+                client.close();
+            }
+        }
     }
 
     @Test

@@ -158,7 +158,13 @@ public final class MemoryQuota {
         long total = memory.outcomes().unconfirmedBytes();
         long bytes = (long) OUTCOME_BYTES + resultBytes;
         return total + bytes <= outcomeBytes / 2
-                || isWithinShare(client.unconfirmedBytes(), bytes, total, outcomeBytes);
+                || isWithinShare(client.unconfirmedBytes(), bytes, total, outcomeBytes)
+                || isWithinReserve(client.bytesOfCredential(), bytes, total, outcomeBytes);
+    }
+
+    /** One credential can take every share, with many clients. So half as much again is kept for those that hold little. */
+    public static boolean isWithinReserve(long heldByCredential, long bytes, long total, long capacity) {
+        return heldByCredential + bytes <= Math.min(capacity / 2, capacity * 5 / 2 - total) / 4;
     }
 
     /** A dead client's results stay for minutes, so there is as much room again, which is handed out in small parts. */

@@ -6,6 +6,7 @@ import io.twinlog.storage.offheap.Touches;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,9 @@ public final class ClientRecord {
     private final String principal;
     /** For each outcome: its sequence number, its length, then its position and result. */
     private ByteSink log = new ByteSink(0);
+
+    /** The unconfirmed bytes of all the records of its credential, which share this. */
+    MutableLong ofCredential = new MutableLong();
 
     private int count;
     private long highestSequence;
@@ -49,6 +53,10 @@ public final class ClientRecord {
     /** It may count some confirmed outcomes too, but never more of them than of unconfirmed ones. */
     public long unconfirmedBytes() {
         return log.size() + (long) Long.BYTES * unconfirmed.length;
+    }
+
+    public long bytesOfCredential() {
+        return ofCredential.value;
     }
 
     /** No call with a higher number has left an outcome here. */

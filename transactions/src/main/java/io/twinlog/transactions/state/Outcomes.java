@@ -5,10 +5,13 @@ import io.twinlog.protocol.ByteSource;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,12 @@ public final class Outcomes {
      */
     private static final long MOST_SPARE_BYTES = 8 << 20;
 
+    private static final class Credential {
+        final MutableLong bytes = new MutableLong();
+        int clients;
+    }
+
+    private final Map<String, Credential> credentials = new HashMap<>();
     private final Long2ObjectHashMap<ClientRecord> sessions = new Long2ObjectHashMap<>();
     private final NavigableMap<Long, Long> publishedPositions = new TreeMap<>();
     private long unconfirmedBytes;
@@ -65,7 +74,7 @@ public final class Outcomes {
         switch (record.kind()) {
             case REGISTER, MARK -> {}
             case OPEN_SESSION ->
-                sessions.putIfAbsent(
+                open(
                         record.clientId(),
                         new ClientRecord(record.position(), new String(record.payload(), StandardCharsets.UTF_8)));
             case PUBLISH -> {
@@ -81,10 +90,11 @@ public final class Outcomes {
         if (session == null) {
             return;
         }
-        unconfirmedBytes -= session.unconfirmedBytes();
+        count(session, -session.unconfirmedBytes());
         spareBytes -= session.spareBytes();
         if (record.kind() == MemoryEntry.Kind.CLOSE_SESSION) {
             sessions.remove(record.clientId());
+            credentials.computeIfPresent(session.principal(), (_, holder) -> --holder.clients == 0 ? null : holder);
             return;
         }
         if (record.kind() == MemoryEntry.Kind.COMMIT) {
@@ -100,7 +110,20 @@ public final class Outcomes {
             }
         }
         spareBytes += session.spareBytes();
-        unconfirmedBytes += session.unconfirmedBytes();
+        count(session, session.unconfirmedBytes());
+    }
+
+    private void open(long clientId, ClientRecord session) {
+        if (sessions.putIfAbsent(clientId, session) == null) {
+            Credential holder = credentials.computeIfAbsent(session.principal(), _ -> new Credential());
+            holder.clients++;
+            session.ofCredential = holder.bytes;
+        }
+    }
+
+    private void count(ClientRecord session, long bytes) {
+        unconfirmedBytes += bytes;
+        session.ofCredential.value += bytes;
     }
 
     void write(ByteSink out) {
@@ -115,9 +138,9 @@ public final class Outcomes {
         for (int left = in.readVarInt(); left > 0; left--) {
             long clientId = in.readLong();
             ClientRecord session = ClientRecord.read(in);
-            sessions.put(clientId, session);
+            open(clientId, session);
             spareBytes += session.spareBytes();
-            unconfirmedBytes += session.unconfirmedBytes();
+            count(session, session.unconfirmedBytes());
         }
         for (int left = in.readVarInt(); left > 0; left--) {
             publishedPositions.put(in.readVarLong(), in.readVarLong());

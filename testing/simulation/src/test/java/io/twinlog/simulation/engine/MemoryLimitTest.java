@@ -6,6 +6,7 @@ import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
@@ -126,6 +127,24 @@ class MemoryLimitTest extends EngineScenario {
         await(allOf(many(50, number -> other.keyed("key " + number, new byte[0]).runAsync(put, Arguments.none()))));
         cluster.runFor(Limits.REQUEST_KEY_TTL_MS * MILLISECOND);
         await(db.keyed("later", new byte[0]).runAsync(put, Arguments.none()));
+    }
+
+    @Test
+    @KnownBug(journal = "caps-and-shares-leak", failsWith = "keys after a failover")
+    void aFailoverGivesACallerNoMoreRoomForItsKeys() {
+        assertThat(keysThatFit("first")).isGreaterThan(100);
+        failOver();
+
+        assertThat(keysThatFit("again")).as("keys after a failover").isLessThan(10);
+    }
+
+    private int keysThatFit(String prefix) {
+        int keys = 0;
+        while (await(keyed(prefix + keys, steps -> steps.put(MEMORY, id("a")).quiet())
+                .handle((_, error) -> error == null))) {
+            keys++;
+        }
+        return keys;
     }
 
     @Test

@@ -15,6 +15,8 @@ import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One credential takes all that a limit allows, and another still gets in. */
 class PlacesTest extends EngineScenario {
@@ -47,6 +49,29 @@ class PlacesTest extends EngineScenario {
         cluster.await("a refusal", () -> !greedy.all(Reply.Detached.class).isEmpty());
 
         assertThat(ask("modest", new Command.ReadSchema())).isInstanceOf(Reply.Done.class);
+    }
+
+    /** Raw sessions confirm nothing, as if they had died. */
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void roomForResults(String table) {
+        List<Integer> sizes = List.of(1_000_000, 200_000, 40_000);
+        sizes.forEach(size -> run(steps -> steps.put(MEMORY, id("s" + size).and("data", new byte[size]))));
+        int clientId = 0;
+        for (int size : sizes) {
+            while (writeWithResult(as("greedy").attach(++clientId), table, size) instanceof Reply.Done) {
+                assertThat(clientId).isLessThan(1000);
+            }
+        }
+
+        assertThat(writeWithResult(as("modest").attach(-1), table, 1_000_000)).isInstanceOf(Reply.Done.class);
+    }
+
+    private static Reply writeWithResult(RawSession session, String table, int size) {
+        return session.ask(session.call(5000, steps(steps -> {
+            steps.get(MEMORY, id("s" + size));
+            steps.put(table, id("a")).quiet();
+        })));
     }
 
     @Test
