@@ -12,5 +12,5 @@
   It has then not been applied, and a new call with the same content runs at once, even with a seat away for good. With one or two seats nothing waits (`aHeavyCallDoesNotWaitWhereNoNodeCanEverBeSpare`).
 - **Not solved, or tried in vain:**
   - The first form also held calls back after a planned stop, since the old node is gone before a spare one can be seen. A lead that was handed over now begins no probation.
-  - Reads and interactive transactions come again as new calls, so only the first two guards cover them. Holding back every large call would stop exports and listings whenever a node is down.
+  - [Reads and interactive transactions](a-lost-read-runs-unguarded.md) got the third guard later. Holding back every large call would stop exports and listings whenever a node is down.
   - One allocation of more than is free, between two readings, still ends a node.

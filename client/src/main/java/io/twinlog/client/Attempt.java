@@ -233,7 +233,13 @@ final class Attempt {
         /** A row that the function may not want could wait for a disk that hangs. */
         private Call.Terms halfOfTheTime() {
             long half = (terms.deadline() - client.timing.now()) / 2;
-            return new Call.Terms(terms.deadline() - half, terms.timeout() / 2, terms.epoch(), null, terms.wanted());
+            return new Call.Terms(
+                    terms.deadline() - half,
+                    terms.timeout() / 2,
+                    terms.epoch(),
+                    null,
+                    terms.wanted(),
+                    terms.suspicion());
         }
 
         private void onFailure(ReadAhead.Trip trip, TwinlogException error) {
@@ -339,7 +345,8 @@ final class Attempt {
         hasReadThatCanFail |= !canWait(read.steps());
         if (!hasRead) {
             hasRead = true;
-            terms = new Call.Terms(terms.deadline(), terms.timeout(), result.epoch(), null, terms.wanted());
+            terms = new Call.Terms(
+                    terms.deadline(), terms.timeout(), result.epoch(), null, terms.wanted(), terms.suspicion());
         }
     }
 

@@ -81,7 +81,7 @@ final class Attempts<T extends @Nullable Object> {
     /** @param refused is told if its turn comes too late */
     private static <T extends @Nullable Object> void whenItMayBegin(
             Calls calls, Consumer<TwinlogException> refused, Consumer<Attempts<T>> begin) {
-        Call.Terms terms = calls.onAnyNode().terms();
+        Call.Terms terms = calls.onAnyNode().terms().ofTransaction();
         calls.client().transactions.enter(new OpenTransactions.Ticket(terms) {
             private volatile @Nullable Attempts<T> begun;
 

@@ -52,7 +52,7 @@ class FailoverTest extends ScriptedTest {
         assertThat(again.call().sequence()).isEqualTo(first.call().sequence());
         assertThat(again.call().firstSent()).isEqualTo(new Request.FirstSent(new Version(1, 5), 40));
         assertThat(readAgain.call().sequence()).isGreaterThan(first.call().sequence());
-        assertThat(readAgain.call().firstSent()).isNull();
+        assertThat(readAgain.call().firstSent()).isEqualTo(again.call().firstSent());
         again.done(3);
         readAgain.done(4);
         assertThat(cluster.outcome(written).version().position()).isEqualTo(3);

@@ -99,6 +99,12 @@ public interface Logs {
     /** Whether the seats remember that of the disk which this node is using. */
     boolean diskOutvoted();
 
+    /** One for each other seat. A read replica has none. */
+    List<Contact> contacts();
+
+    /** When a seat was last heard, and when its connection last broke. */
+    record Contact(long heardAtNanos, long brokenAtNanos) {}
+
     /** It is too costly to ask for in each pass. */
     ClusterStatus status();
 

@@ -33,7 +33,7 @@ public sealed interface Request {
      * @param sequence from one, never reused by this client
      * @param timeoutMs how long the node may keep it waiting before it is refused
      * @param epoch the epoch that it is meant for, or zero for any
-     * @param firstSent null unless it may have reached a lock manager before
+     * @param firstSent null unless it may have reached a lock manager before, or repeats work under which a node was lost
      */
     record Call(
             long sequence,
@@ -49,7 +49,10 @@ public sealed interface Request {
      * @param session from {@link Reply.Attached}
      * @param diskPosition the latest from {@link Reply.Attached} or {@link Reply.Pong}
      */
-    record FirstSent(Version session, long diskPosition) {}
+    record FirstSent(Version session, long diskPosition) {
+        /** In place of a disk position, it says that a node ended or fell silent under a read. */
+        public static final long LOST_READ = 0;
+    }
 
     /** The client will never again ask about a sequence number below this one, but for the exceptions. */
     record Confirm(long below, long[] except) implements Request {}

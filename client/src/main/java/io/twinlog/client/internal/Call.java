@@ -28,14 +28,24 @@ public abstract class Call extends Flight {
      * @param epoch zero for any
      * @param node the one node that may answer a local command, or null
      * @param wanted asked before each send to a lock manager
+     * @param suspicion that of the call's transaction, if it has one
      */
     public record Terms(
             long deadline,
             long timeout,
             long epoch,
             @Nullable String node,
-            BooleanSupplier wanted) {
+            BooleanSupplier wanted,
+            @Nullable Suspicion suspicion) {
         public static final BooleanSupplier ALWAYS = () -> true;
+
+        public Terms(long deadline, long timeout, long epoch, @Nullable String node, BooleanSupplier wanted) {
+            this(deadline, timeout, epoch, node, wanted, null);
+        }
+
+        public Terms ofTransaction() {
+            return new Terms(deadline, timeout, epoch, node, wanted, new Suspicion());
+        }
     }
 
     final long epoch;
@@ -61,6 +71,8 @@ public abstract class Call extends Flight {
 
     /** Whether it was last sent with the id of a prepared program. */
     private boolean sentPrepared;
+
+    private @Nullable Suspicion suspicion;
 
     Reply.@Nullable Failed lastRefusal;
     /**
@@ -95,6 +107,7 @@ public abstract class Call extends Flight {
         this.epoch = terms.epoch();
         this.node = terms.node();
         this.wanted = terms.wanted();
+        this.suspicion = terms.suspicion();
         this.bytes = (statement == null ? 0 : statement.bytes()) + argumentsOf(command).length;
     }
 
@@ -172,8 +185,21 @@ public abstract class Call extends Flight {
         return deadline - margin();
     }
 
-    final void sendOn(Connection to, long runBy) {
-        to.call(sequence, runBy, epoch, firstSent, commandFor(to));
+    /** @param session the present one, or zero for a local command */
+    final void sendOn(Connection to, Version session, long runBy) {
+        Request.FirstSent mark =
+                suspicion != null && (firstSent == null || firstSent.session().equals(session))
+                        ? suspicion.markIn(session)
+                        : null;
+        to.call(sequence, runBy, epoch, mark != null ? mark : firstSent, commandFor(to));
+    }
+
+    /** Its node may have ended under it. A write by itself is sent again as it was, and so needs no note. */
+    final void onLost(long sentAtDiskPosition) {
+        suspicion = suspicion == null && !hasEffect && statement != null ? new Suspicion() : suspicion;
+        if (suspicion != null) {
+            suspicion.onLost(sentAtDiskPosition);
+        }
     }
 
     /** Whether the node has since said that it had no room for the program that this call named. */

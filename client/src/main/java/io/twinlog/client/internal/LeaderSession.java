@@ -8,6 +8,7 @@ import io.twinlog.protocol.Version;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -146,7 +147,7 @@ final class LeaderSession {
     private void send(Call call, Connection manager, long now) {
         call.sequence = sequences.getAsLong();
         lastSequence = call.sequence;
-        call.sendOn(manager, call.runBy());
+        call.sendOn(manager, session(), call.runBy());
         call.firstSent = known;
         call.isOnlyAskedAbout = false;
         call.sentUnder = catalog.newest();
@@ -156,11 +157,18 @@ final class LeaderSession {
         bytesInFlight += call.bytes;
     }
 
+    private Version session() {
+        return Objects.requireNonNull(known).session();
+    }
+
     /** Asks again about each call that may have taken effect. The others simply start over. */
     void onAttached(Connection manager, Reply.Attached attached) {
         forgetFlights();
         shedder.onAttached(timing.recent());
         known = new Request.FirstSent(attached.session(), attached.diskPosition());
+        inFlight.matching(call -> true)
+                .forEach(call ->
+                        call.onLost(Objects.requireNonNull(call.firstSent).diskPosition()));
         takeInFlight(call -> !call.hasEffect && !call.wanted.getAsBoolean())
                 .forEach(call -> call.abandon(true, UNWANTED));
         List<Call> harmless = takeInFlight(call -> !call.hasEffect);
@@ -271,7 +279,7 @@ final class LeaderSession {
         call.resent = true;
         call.isOnlyAskedAbout = !call.wanted.getAsBoolean();
         // A call with no time left cannot run, but is still answered from its record.
-        call.sendOn(manager, call.isOnlyAskedAbout ? timing.recent() : call.runBy());
+        call.sendOn(manager, session(), call.isOnlyAskedAbout ? timing.recent() : call.runBy());
     }
 
     /** A call that a later one has overtaken waited for a lock or a disk, as the next need not. */

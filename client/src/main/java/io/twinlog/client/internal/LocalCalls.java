@@ -3,6 +3,7 @@ package io.twinlog.client.internal;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.wire.Wire;
 import java.util.LinkedHashMap;
@@ -124,7 +125,10 @@ final class LocalCalls {
             call.connection = connection;
             call.sentUnder = catalog.newest();
             call.sentAt = now;
-            call.sendOn(connection, canMove(call) ? Math.min(call.runBy(), now + Timing.READ_PATIENCE) : call.runBy());
+            call.sendOn(
+                    connection,
+                    Version.ZERO,
+                    canMove(call) ? Math.min(call.runBy(), now + Timing.READ_PATIENCE) : call.runBy());
             inFlight.add(call);
             countInFlight(call, 1);
             connection.lastUsed = now;
@@ -267,7 +271,7 @@ final class LocalCalls {
 
     void onSuspect(Connection connection) {
         for (Call sent : take(each -> each.connection == connection && canMove(each))) {
-            goElsewhere(sent, unavailable(connection.node.address + " is not answering"));
+            onLost(sent, connection.node.address + " is not answering");
         }
     }
 
@@ -282,9 +286,16 @@ final class LocalCalls {
                 // The attempt to connect is older than the call, and may have met a cut that has since healed.
                 submit(sent);
             } else {
-                goElsewhere(sent, unavailable(why));
+                onLost(sent, why);
             }
         }
+    }
+
+    private void onLost(Call sent, String why) {
+        if (sent.command instanceof Command.Read && connectionOf(sent).welcomed()) {
+            sent.onLost(Request.FirstSent.LOST_READ);
+        }
+        goElsewhere(sent, unavailable(why));
     }
 
     void abandon(Predicate<Call> which, String why) {

@@ -151,7 +151,7 @@ public final class Peer {
         return firstHeardAt;
     }
 
-    long heardAt() {
+    public long heardAt() {
         return heardAt;
     }
 
@@ -179,6 +179,10 @@ public final class Peer {
         return Optional.of(claimedAddress)
                 .filter(own -> context.now() - claimedAt < context.intervals.patience()
                         && !own.equals(context.addressOf(seat)));
+    }
+
+    public long brokenAt() {
+        return brokenAt;
     }
 
     /** Whether its last report still stands. A connection that is made again may lead to another process. */

@@ -337,6 +337,15 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     }
 
     @Override
+    public List<Contact> contacts() {
+        return participant instanceof SeatedNode node
+                ? node.peers.seated().stream()
+                        .map(peer -> new Contact(peer.heardAt(), peer.brokenAt()))
+                        .toList()
+                : List.of();
+    }
+
+    @Override
     public void send(String address, Lane lane, byte[] message) {
         context.sendTo(address, lane, new EngineNote(context.settings.self().address(), tables.epoch(), message));
     }

@@ -229,6 +229,7 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
             wait = Math.min(wait, tendDiskRows(now));
             wait = Math.min(wait, memory().expiryClock().follow(now));
         }
+        callQuarantine.reviewLostReads(now);
         diskSource.poll();
         wait = Math.min(wait, watches.poll(now));
         wait = Math.min(wait, changeReads.poll(now));

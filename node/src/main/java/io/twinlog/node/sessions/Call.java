@@ -36,6 +36,7 @@ final class Call {
     SessionBinding binding;
 
     long deadlineNanos;
+    long sentAtNanos;
 
     /** Whether it was sent before and may have committed then, which only the loop can find out. */
     boolean mayHaveRun;
@@ -108,6 +109,7 @@ final class Call {
         encoded.read(in);
         session = owner;
         frame = from == null ? null : from.retain();
+        this.sentAtNanos = sentAtNanos;
         deadlineNanos = sentAtNanos + TimeUnit.MILLISECONDS.toNanos(encoded.timeoutMs());
     }
 

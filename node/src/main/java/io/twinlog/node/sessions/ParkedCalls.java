@@ -29,8 +29,7 @@ final class ParkedCalls {
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.READ_PATIENCE_MS);
 
     private static final long EXPIRY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final String SPARE_NODE =
-            "a node to spare, since it is heavy and the last lock manager ended under it";
+    private static final String SPARE_NODE = "a node to spare, since it is heavy and another node ended under it";
 
     /** A review wakes disk commits with this much in results. More would run again only to find the room taken. */
     private static final long WOKEN_RESULT_BYTES = 8 << 20;
@@ -375,7 +374,9 @@ final class ParkedCalls {
         Call call = ticket.call;
         if (nowNanos >= call.deadlineNanos || call.isOrphan()) {
             String why = "the request's time ran out while it waited for " + ticket.waitsFor;
-            end(ticket, call.binding == null ? LATE_READ : ErrorCode.TIMED_OUT.failure(why));
+            // A read that is told of a time-out goes to the lock manager, where it can wait for longer.
+            boolean triesOtherNodes = call.binding == null && !ticket.waitsFor.equals(SPARE_NODE);
+            end(ticket, triesOtherNodes ? LATE_READ : ErrorCode.TIMED_OUT.failure(why));
         } else if (ticket.hasRoomForResult != null) {
             reviewRoomForResult(ticket, ticket.hasRoomForResult, nowNanos);
         } else if (ticket.answerBytes > 0 && call.session.answers.hasShareFor(ticket.answerBytes)) {

@@ -13,6 +13,7 @@ import io.twinlog.transactions.commit.Counters;
 import io.twinlog.transactions.commit.Safepoint;
 import io.twinlog.transactions.diskrows.DiskRows;
 import io.twinlog.transactions.execute.Programs;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** What a node's workers share with each other and with the loop. The loop alone changes it. */
@@ -36,6 +37,8 @@ public final class WorkerGroup {
     private volatile Reply.Pong pong = new Reply.Pong(0, 0);
     private volatile Schema schema = Schema.EMPTY;
     private volatile long suspectBefore;
+    private volatile SeatNews seatNews = _ -> true;
+    private final AtomicBoolean wantsSeatNews = new AtomicBoolean();
 
     public WorkerGroup(
             Clock clock,
@@ -81,8 +84,21 @@ public final class WorkerGroup {
         suspectBefore = diskPosition;
     }
 
-    /** Whether the call may have ended the last lock manager, while the cluster could not bear the loss of this one. */
+    /** Whether a heavy call has depended on it, since this was last asked. */
+    public boolean takeWishForSeatNews() {
+        return wantsSeatNews.getAndSet(false);
+    }
+
+    public void tell(SeatNews news) {
+        seatNews = news;
+    }
+
+    /** Whether the call may have ended another node, while the cluster could not bear the loss of this one. */
     boolean suspects(Call call) {
+        if (call.encoded.isLostRead()) {
+            wantsSeatNews.set(true);
+            return seatNews.mayLackSpareSince(call.sentAtNanos);
+        }
         Request.FirstSent firstSent = call.encoded.firstSent();
         return firstSent != null && firstSent.diskPosition() < suspectBefore;
     }

@@ -99,6 +99,10 @@ public final class EncodedCall {
         return firstSent;
     }
 
+    public boolean isLostRead() {
+        return firstSent != null && firstSent.diskPosition() == Request.FirstSent.LOST_READ;
+    }
+
     public boolean isRun() {
         return tag == Tags.RUN;
     }

@@ -13,9 +13,13 @@ import io.twinlog.client.Terms;
 import io.twinlog.client.Twinlog;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.HeapGauge;
+import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.LeaseId;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
 import io.twinlog.protocol.StepResult;
+import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The guards against what no budget counts. The scenario says what the nodes' heaps would show. */
@@ -168,6 +173,99 @@ class HeapGuardsTest extends EngineScenario {
         old.start();
         await(heavy);
         assertThat(count(MEMORY, "a")).isEqualTo(3);
+    }
+
+    private Prepared readsOfLargeRows(int times) {
+        return stepsOfLargeRows(times).prepare();
+    }
+
+    private Steps stepsOfLargeRows(int times) {
+        run(steps ->
+                steps.put(MEMORY, id("large").and("data", new byte[1_000_000])).quiet());
+        return steps(steps -> many(times, _ -> steps.get(MEMORY, id("large")).quiet()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,false,false", "3,false,true", "3,true,false", "3,true,true", "5,false,false", "5,true,true"})
+    void aHeavyReadThatAFollowerWasLostUnderWaitsUntilANodeIsSpare(int seats, boolean onlyFrozen, boolean stale) {
+        restartWith(seats, FeatureLevel.HIGHEST);
+        SimulatedNode first = follower();
+        Twinlog reader =
+                cluster.connect(options -> options.readFrom(List.of(first.seat().address())));
+        Prepared large = readsOfLargeRows(8);
+        Twinlog patient = reader.withTimeout(Duration.ofMinutes(1));
+        Prepared page = readsOfLargeRows(3);
+        await(reader.reads().runAsync(large, Arguments.none()));
+        first.pause();
+        CompletableFuture<Result> heavy =
+                (stale ? patient.staleReads() : patient.reads()).runAsync(large, Arguments.none());
+        CompletableFuture<Result> lighter = reader.reads().runAsync(page, Arguments.none());
+        cluster.runFor(MILLISECOND);
+        if (!onlyFrozen) {
+            first.kill();
+        }
+
+        await(lighter);
+        await(reader.reads().runAsync(large, Arguments.none()));
+        if (seats == 3) {
+            cluster.runFor(15 * SECOND);
+            assertWaits(heavy);
+            if (onlyFrozen) {
+                first.resume();
+            } else {
+                first.start();
+            }
+        }
+        await(heavy);
+    }
+
+    @Test
+    void aHeavyReadGoesOnAfterAShortSilenceThoughASeatHasLongBeenAway() {
+        follower().kill();
+        cluster.runFor(15 * SECOND);
+        var large = new Command.ProgramRef(0, stepsOfLargeRows(8).toProgram());
+        var lost = new Request.FirstSent(Version.ZERO, Request.FirstSent.LOST_READ);
+        Request.Call read = new Request.Call(1, 1000, 0, lost, new Command.Read(large, new byte[0], false));
+
+        assertThat(new RawSession(cluster, manager()).ask(read)).isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void aHeavyReadThatALockManagerDiedUnderWaitsToo() {
+        Prepared large = readsOfLargeRows(8);
+        SimulatedNode old = manager();
+        old.pause();
+        CompletableFuture<Result> heavy = db.withTimeout(Duration.ofMinutes(1)).runAsync(large, Arguments.none());
+        killSoon(old);
+        cluster.runFor(3 * SECOND);
+
+        assertWaits(heavy);
+        old.start();
+        await(heavy);
+    }
+
+    @Test
+    void aHeavyTransactionUnderLocksThatALockManagerDiedUnderWaitsToo() {
+        Prepared large = readsOfLargeRows(8);
+        SimulatedNode old = manager();
+        old.pause();
+        CompletableFuture<?> heavy = db.withTimeout(Duration.ofMinutes(1)).transactAsync(tx -> {
+            tx.takeLocks();
+            return tx.runAsync(large, Arguments.none());
+        });
+        CompletableFuture<?> light = db.transactAsync(tx -> {
+            tx.takeLocks();
+            return tx.runAsync(writes(1).prepare(), Arguments.none());
+        });
+        killSoon(old);
+        await(light);
+        await(db.transactAsync(tx -> tx.runAsync(writes(5).prepare(), Arguments.none())));
+        cluster.runFor(15 * SECOND);
+
+        assertWaits(heavy);
+        old.start();
+        await(heavy);
+        assertThat(count(MEMORY, "a")).isEqualTo(2);
     }
 
     @Test
