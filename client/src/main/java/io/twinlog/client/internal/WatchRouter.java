@@ -217,7 +217,8 @@ public final class WatchRouter {
 
     boolean onFailed(Reply.Failed failed) {
         Subscription watch = bySequence.get(failed.sequence());
-        if (watch != null && failed.code().retryable()) {
+        // A watch that was accepted once can be too large only for a connection that has its limit of watches.
+        if (watch != null && (failed.code().retryable() || (watch.started && failed.code() == ErrorCode.TOO_LARGE))) {
             leaveNode(watch, failed.message());
         } else if (watch != null && watch.started && failed.code() == ErrorCode.NO_SUCH_TABLE) {
             endAsDroppedUnseen(watch);

@@ -426,7 +426,7 @@ final class Intake {
         return ErrorCode.INTERNAL.failure("the request could not be checked: " + bug);
     }
 
-    /** Checks its bytes and its rights, and finds its program. */
+    /** Checks its bytes and its rights, and finds its program. A call needs no right to learn that it has run. */
     private void check(Call call) {
         if (call.program != null || call.operation != null) {
             return;
@@ -437,17 +437,21 @@ final class Intake {
             // whole.
             return;
         } else if (call.prepared != null) {
-            call.program = call.prepared.usable();
+            call.program = call.prepared.usable(call.mayHaveRun);
         } else if (call.encoded.hasProgram()) {
             Program inline = call.encoded.inlineProgram();
-            session.link().access().check(inline);
+            accessOf(call).check(inline);
             call.program = place.programs.inline(inline);
         } else if (!call.encoded.isLocal() && !call.encoded.isAboutLease()) {
             Command command = call.encoded.decode(null).command();
-            session.link().access().check(command);
+            accessOf(call).check(command);
             call.operation = SchemaChanges.of(command);
             call.takesLocks = !(command instanceof Command.ReadSchema);
         }
+    }
+
+    private Access accessOf(Call call) {
+        return call.mayHaveRun ? Access.OPEN : session.link().access();
     }
 
     /** Has the loop look up a call that may have run, or else answer it. */
@@ -483,6 +487,8 @@ final class Intake {
 
     void onLookedUp(Call call, boolean neverRan) {
         call.mayHaveRun = false;
+        // Its rights are checked now.
+        call.program = null;
         call.bookedNanos = Call.NOT_BOOKED;
         if (neverRan && !session.isClosed()) {
             call.wasLookedUp = true;

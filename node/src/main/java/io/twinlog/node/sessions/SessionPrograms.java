@@ -24,10 +24,10 @@ final class SessionPrograms {
     private static final String NO_ROOM = "this node has no room for more prepared programs; send the program whole";
     private static final Slot SEND_WHOLE = refused(ErrorCode.OVERLOADED.failure(NO_ROOM));
 
-    /** Has either a program or a refusal. */
+    /** Has a program or a refusal, or both if the session lacks a right that the program needs. */
     record Slot(@Nullable PreparedProgram program, @Nullable Failure refusal, int bytes, int steps) {
-        PreparedProgram usable() {
-            if (program == null) {
+        PreparedProgram usable(boolean onlyForLookUp) {
+            if (program == null || (refusal != null && !onlyForLookUp)) {
                 throw Objects.requireNonNull(refusal);
             }
             return program;
@@ -96,15 +96,24 @@ final class SessionPrograms {
             Program program = EncodedProgram.decode(encoded);
             int stepCount = program.allSteps().size();
             Failure.checkLimit(steps + stepCount, Limits.PREPARED_STEPS_PER_CONNECTION, "steps in prepared programs");
-            access.check(program);
+            Failure forbidden = refusalOf(program, access);
             PreparedProgram kept = shared.acquire(encoded, program, bytes);
-            return kept == null ? null : new Slot(kept, null, size, stepCount);
+            return kept == null ? null : new Slot(kept, forbidden, size, stepCount);
         } catch (Failure refusal) {
             return refused(refusal);
         } catch (MalformedException malformed) {
             throw malformed;
         } catch (RuntimeException bug) {
             return refused(Intake.asFailure(bug));
+        }
+    }
+
+    private static @Nullable Failure refusalOf(Program program, Access access) {
+        try {
+            access.check(program);
+            return null;
+        } catch (Failure refusal) {
+            return refusal;
         }
     }
 
