@@ -39,6 +39,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
     private final Gateways gateways;
     private Stage stage = Stage.READING;
     private boolean inputEnded;
+    private boolean owesAnswer;
 
     HttpConnection(Channel channel, Parts parts, RequestDispatcher dispatcher, Gateways gateways) {
         this.channel = channel;
@@ -66,6 +67,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
             return;
         }
         stage = Stage.RUNNING;
+        owesAnswer = true;
+        dispatcher.countUnanswered(1);
         Caller caller = new Caller(gateways, request.head(), request.arrivedNanos(), channel::isActive);
         CompletableFuture<HttpAnswer> coming = dispatcher.dispatch(request, caller);
         HttpRequest head = request.head();
@@ -81,6 +84,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
     private void finish(HttpRequest head, HttpAnswer answer, Caller caller) {
         parts.room.release();
         answer(head, answer, true, caller::leave);
+        if (stage == Stage.WATCHING || !channel.isActive()) {
+            onAnswered();
+        }
+    }
+
+    private void onAnswered() {
+        if (owesAnswer) {
+            owesAnswer = false;
+            dispatcher.countUnanswered(-1);
+        }
     }
 
     private void answer(HttpRequest head, HttpAnswer answer, boolean reusable, Runnable onEnded) {
@@ -109,6 +122,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
     }
 
     private void readNext() {
+        onAnswered();
         stage = Stage.READING;
         parts.decoder.resume();
     }
@@ -135,6 +149,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         if (stage != Stage.RUNNING) {
+            onAnswered();
             parts.room.release();
         }
     }

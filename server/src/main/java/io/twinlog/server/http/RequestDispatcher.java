@@ -74,19 +74,24 @@ final class RequestDispatcher {
         return stopping;
     }
 
+    /** A request counts from its start until its answer has left, or its watch has begun. */
+    void countUnanswered(int change) {
+        unanswered.addAndGet(change);
+    }
+
     boolean idle() {
         return unanswered.get() == 0;
     }
 
     /** On the connection's thread. The result never fails, and may complete on any thread. */
     CompletableFuture<HttpAnswer> dispatch(RequestCollector.Complete request, Caller caller) {
-        unanswered.incrementAndGet();
+
         long arrivedNanos = request.arrivedNanos();
         CompletableFuture<HttpAnswer> coming = route(request, caller);
         boolean keyed = caller.isKeyed();
         return coming.handle((routed, error) -> {
             HttpAnswer answer = error == null ? routed : explain(error, keyed);
-            unanswered.decrementAndGet();
+
             int status = answer instanceof HttpAnswer.Whole whole ? whole.status() : 200;
             latency.labelValues(Integer.toString(status))
                     .observe(Unit.nanosToSeconds(System.nanoTime() - arrivedNanos));
