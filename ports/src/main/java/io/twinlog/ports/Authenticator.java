@@ -10,4 +10,9 @@ public interface Authenticator {
      * @param onRevoked runs, on any thread, if the credential is revoked or changed before the access is closed
      */
     Access admit(String token, Runnable onRevoked);
+
+    /** Whether the token is unknown here, but may be one that this node has yet to hear of. */
+    default boolean isUnsureOf(String token) {
+        return false;
+    }
 }

@@ -287,7 +287,7 @@ public final class CredentialsCommand {
                 return holders == null ? Map.<String, String>of() : holders.addresses(tx);
             });
             onCommitted.run();
-            Thread.sleep(3L * CredentialReader.REFRESH_MILLIS);
+            Thread.sleep(CredentialReader.SPREAD_MILLIS);
             if (loser != null) {
                 Confirmations.await(db, committed.value(), mayRefuse, loser, committed.version());
             }

@@ -63,6 +63,10 @@ final class Gateways {
         this.needsCredentials = node.authenticator() != Authenticator.OPEN;
     }
 
+    Authenticator authenticator() {
+        return node.authenticator();
+    }
+
     /** Throws a {@link io.twinlog.protocol.Failure} unless the token is good. */
     void authenticate(String token) {
         if (needsCredentials && !byToken.containsKey(token)) {

@@ -47,7 +47,8 @@ final class HttpThread {
         AnswerWriter writer = new AnswerWriter(channel, budget.results(), shared.dispatcher::explain);
         HttpConnection.Parts parts = new HttpConnection.Parts(halfClose, decoder, room, writer);
         channel.pipeline()
-                .addLast(halfClose, decoder, new HttpResponseEncoder(), shared.places.watcherOf(channel), collector)
+                .addLast(halfClose, decoder, new HttpResponseEncoder(), shared.places.watcherOf(channel))
+                .addLast(new TokenGate(decoder, gateways.authenticator()), collector)
                 .addLast(new HttpConnection(channel, parts, shared.dispatcher, gateways));
         stalled.add(channel, decoder, collector, writer);
     }

@@ -90,6 +90,15 @@ final class RequestDecoder extends HttpRequestDecoder {
         }
     }
 
+    /** Runs the action, and resumes unless that has paused the decoder for reasons of its own. */
+    void resumeAfter(Runnable action) {
+        paused = false;
+        action.run();
+        if (!paused) {
+            resume();
+        }
+    }
+
     /** The connection closes once every whole request has been answered. */
     void endInput() {
         inputEnded = true;

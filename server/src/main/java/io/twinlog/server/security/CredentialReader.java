@@ -42,6 +42,9 @@ public final class CredentialReader {
     /** A change may stay unread for this long, since a busy disk must not cost every client its connection. */
     public static final int GRACE_MILLIS = 3_000;
 
+    /** No node calls a token unknown that was committed this long ago. */
+    public static final int SPREAD_MILLIS = 3 * REFRESH_MILLIS;
+
     private static final Logger LOG = LoggerFactory.getLogger(CredentialReader.class);
     private static final int TIMEOUT_MILLIS = 5_000;
     private static final int MOST_WITHHELD = 256;
@@ -62,9 +65,16 @@ public final class CredentialReader {
      * @param change see {@link CredentialChanges#latest}
      * @param lateChanges how many changes it has learned of late
      * @param mayHold see {@link HolderRecord#keep}
+     * @param provedAt it has applied all that was acknowledged by then
      */
     private record Standing(
-            Version applied, Object change, long lateChanges, boolean follows, boolean removed, boolean mayHold) {}
+            Version applied,
+            Object change,
+            long lateChanges,
+            boolean follows,
+            boolean removed,
+            boolean mayHold,
+            long provedAt) {}
 
     private final Node running;
     private final Clock clock;
@@ -76,7 +86,7 @@ public final class CredentialReader {
     private long sequence;
     private int refreshesWaited;
     private boolean reading;
-    private Standing standing = new Standing(new Version(0, 0), new Object(), 0, false, false, false);
+    private Standing standing = new Standing(new Version(0, 0), new Object(), 0, false, false, false, Long.MIN_VALUE);
     private Standing beingRead = standing;
     private @Nullable Object changeRead;
     private int unreadMillis;
@@ -85,7 +95,11 @@ public final class CredentialReader {
 
     private volatile Version safeThrough = new Version(0, 0);
 
+    /** The credentials that are in effect include all that were acknowledged by then. */
+    private volatile long completeAt = Long.MIN_VALUE;
+
     // Only the loop writes these.
+    private long provedAt = Long.MIN_VALUE;
     private long refreshedAt;
     private long awayAt;
     private long lateChanges;
@@ -101,6 +115,8 @@ public final class CredentialReader {
         this.credentials = credentials;
         this.isReplica = isReplica;
         found = new CredentialRows(credentials::shared);
+        credentials.refuseForGoodOnlyIf(
+                () -> clock.nowNanos() < completeAt + TimeUnit.MILLISECONDS.toNanos(SPREAD_MILLIS));
         running.engine().memory().credentialChanges().listen(this::onChange);
         if (isReplica) {
             running.engine().memory().credentialChanges().listenForRows(this::onRowsAtReplica, this::barUntilRead);
@@ -184,8 +200,19 @@ public final class CredentialReader {
                 lateChanges,
                 running.engine().isWhole(),
                 removed,
-                mayHold);
+                mayHold,
+                provedAt);
         worker.execute(() -> refresh(now));
+        if (now.follows) {
+            running.engine().whenCurrent(memory, () -> onProved(time));
+        }
+    }
+
+    /** Runs on the loop. */
+    private void onProved(long time) {
+        provedAt = Math.max(provedAt, time);
+        Object change = running.engine().memory().credentialChanges().latest();
+        worker.execute(() -> completeAt = change.equals(changeRead) ? Math.max(completeAt, time) : completeAt);
     }
 
     private boolean isRemoved() {
@@ -268,6 +295,7 @@ public final class CredentialReader {
     private synchronized void replaceUnlessOvertaken(CredentialRows rows) {
         if (beingRead.lateChanges == lateChanges) {
             credentials.replace(rows.accepted(), rows.whySomeAreLeftOut());
+            completeAt = Math.max(completeAt, beingRead.provedAt);
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -20,6 +21,9 @@ import java.util.stream.Collectors;
  */
 public final class Credentials implements Authenticator {
     static final String UNREAD = "this node has yet to read the cluster's present credentials";
+
+    private static final String UNSURE =
+            "the token is unknown to this node, which is out of touch and cannot tell whether it is new";
 
     private final Map<GrantedAccess, Runnable> revocations = new HashMap<>();
     /** For each credential that has changed unknown to this node's log, the version of that change. */
@@ -31,6 +35,8 @@ public final class Credentials implements Authenticator {
     private Map<String, Credential> byHash = Map.of();
     /** Why a good token may be missing, or empty. */
     private String barred = UNREAD;
+
+    private volatile BooleanSupplier isRecent = () -> true;
 
     public Credentials(List<String> rootHashes) {
         replaceRoot(rootHashes);
@@ -45,7 +51,9 @@ public final class Credentials implements Authenticator {
         String hash = Tokens.hash(token);
         synchronized (this) {
             Credential credential = byHash.get(hash);
-            if (credential == null) {
+            if (credential == null && isUnsureOf(token)) {
+                throw ErrorCode.UNAVAILABLE.failure(UNSURE);
+            } else if (credential == null) {
                 throw barred.isEmpty()
                         ? ErrorCode.UNAUTHENTICATED.failure("the token is unknown, or has been revoked")
                         : ErrorCode.UNAVAILABLE.failure(barred);
@@ -61,6 +69,22 @@ public final class Credentials implements Authenticator {
             revocations.put(access, onRevoked);
             return access;
         }
+    }
+
+    @Override
+    public boolean isUnsureOf(String token) {
+        if (token.isEmpty() || isRecent.getAsBoolean()) {
+            return false;
+        }
+        String hash = Tokens.hash(token);
+        synchronized (this) {
+            return barred.isEmpty() && !byHash.containsKey(hash);
+        }
+    }
+
+    /** @param test whether the list is known to lack no token that can be in use. Any thread may run it */
+    void refuseForGoodOnlyIf(BooleanSupplier test) {
+        isRecent = test;
     }
 
     private static Credential withoutToken(Credential credential) {

@@ -104,6 +104,30 @@ class RevokedTokensTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"a cut-off seat", "a paused seat", "a paused lock manager", "a paused replica"})
+    void onlyANodeThatIsCurrentRefusesATokenForGood(String who) {
+        SimulatedNode away =
+                who.endsWith("replica") ? replica : who.endsWith("seat") ? follower() : cluster.awaitLeader();
+        SimulatedCredentials known = held(away);
+        assertThat(cluster.world().runUntil(() -> !known.refusesForGood("wrong"), 3 * SECOND))
+                .isFalse();
+        if (who.contains("paused")) {
+            away.pause();
+        } else {
+            cluster.isolate(List.of(away));
+        }
+        add(List.of("new"));
+        cluster.runFor(CredentialReader.SPREAD_MILLIS * MILLISECOND);
+        assertThat(known.refusesForGood("new")).isFalse();
+        cluster.heal();
+        away.resume();
+
+        cluster.await("it decides", () -> known.takes("new") || known.refusesForGood("new"));
+        assertThat(known.takes("new")).isTrue();
+        cluster.await("it is sure again", () -> known.refusesForGood("wrong"));
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"revoked", "retired", "replaced after many others"})
     void aReplicaThatMissedNoLookRefusesTheTokenBeforeItHasAnyLaterRow(String how) {
         String oldToken = "leaked/" + Tokens.hash("leaked");

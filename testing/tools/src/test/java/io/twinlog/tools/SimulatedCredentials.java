@@ -50,4 +50,13 @@ final class SimulatedCredentials {
             return false;
         }
     }
+
+    boolean refusesForGood(String token) {
+        try {
+            known.admit(token, () -> {}).close();
+            return false;
+        } catch (Failure refused) {
+            return !refused.code().retryable();
+        }
+    }
 }
