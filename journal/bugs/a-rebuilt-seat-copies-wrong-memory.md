@@ -8,6 +8,6 @@
 
 **Cost.** A rebuild begins about a round trip later. If no seat that is right still has the memory tables, a restarted node waits for `verify --trust`.
 
-**What is left.** A read replica does not wait for a note, since none is written for a replica alone. If it is outvoted together with a seat, it can still copy that seat in the same instant. The next mark's checksum finds that.
+A read replica had [the same bug](a-replica-copies-an-outvoted-seat.md).
 
 **Test.** `DivergenceTest.twoNodesWithDifferentWrongMemoryTablesAreBothRebuilt`

@@ -7,4 +7,4 @@
 - **A second cause:** The copy ended, but the leader had not been its source, and so had dropped the entry that came next. The test passed on only 3 of 11 seeds, its own among them. Every seat now keeps that entry while another is not caught up, and 12 of 12 seeds pass. Keeping several such entries on the source alone changed nothing.
 - **Test:** `LargeEntriesTest`. On processes the node was then ready after 4 s.
 - **Cost:** Up to 16 MiB of heap on a node that gives a copy, and on each seat while another joins.
-- **Not solved, or tried in vain:** A copy still starts again if it has not fetched one such entry when the next is applied.
+- **A third cause:** [entries that come faster than the joiner fetches them](large-entries-outrun-a-joiner.md).

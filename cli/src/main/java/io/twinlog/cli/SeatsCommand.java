@@ -60,6 +60,10 @@ final class SeatsCommand {
             leaving.forEach(seats::remove);
             List<String> staying = List.copyOf(seats.keySet());
             for (Seat seat : joiners) {
+                if (seats.containsKey(seat.name()) && gone.size() < leaving.size()) {
+                    throw ErrorCode.BAD_REQUEST.failure(
+                            seat.name() + " has a seat already, so it cannot take another's place");
+                }
                 if (!seats.computeIfAbsent(seat.name(), _ -> seat).equals(seat)) {
                     throw ErrorCode.BAD_REQUEST.failure(
                             "the seat " + seat.name() + " exists at another address; 'seats replace' moves it");

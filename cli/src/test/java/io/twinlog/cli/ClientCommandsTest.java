@@ -286,6 +286,7 @@ class ClientCommandsTest {
         twinlog("seats add n2=" + ports.seat()).ok();
         assertThat(json(twinlog("status --json").ok()).get("seats")).hasSize(2);
         twinlog("seats remove n3").failed(ExitCodes.BAD_INPUT);
+        twinlog("seats replace n1 n2=" + ports.seat()).failed(ExitCodes.BAD_INPUT);
         twinlog("seats remove n2").ok();
         twinlog("seats remove n2").ok();
         cluster.forget("n2");

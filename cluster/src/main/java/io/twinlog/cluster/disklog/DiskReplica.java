@@ -78,6 +78,9 @@ public final class DiskReplica {
     /** Damage that the disk can vote in spite of; empty if none is known. */
     private String unreadDamage = "";
 
+    private boolean logDamaged;
+    private long damageNotedAt;
+
     public DiskReplica(ClusterContext context, Peers peers, Witness witness, DiskTrust trust, DiskMachine machine) {
         this.context = context;
         this.peers = peers;
@@ -216,14 +219,14 @@ public final class DiskReplica {
 
     public void onFault(Store store, Store.Fault fault, String detail) {
         if (fault == Store.Fault.UNREAD_DAMAGE) {
-            noteDamage(detail);
+            noteDamage(store, detail);
         } else if (fault != Store.Fault.CORRUPT) {
             if (fault == Store.Fault.BAD_COPY) {
                 seeker.onBadCopy();
             }
             awaitReopening(store, detail);
-        } else if (member != null && isNeeded(member.group.raft)) {
-            noteDamage(detail);
+        } else if (member != null && isVoter(member.group.raft)) {
+            noteDamage(store, detail);
             // Once the tables are flushed, reopening reads no entry that they hold.
             context.ports.tableStore().write(new WriteBatch(), true, () -> {});
             awaitReopening(store, detail);
@@ -232,7 +235,9 @@ public final class DiskReplica {
         }
     }
 
-    private void noteDamage(String detail) {
+    private void noteDamage(Store store, String detail) {
+        damageNotedAt = hasUnreadDamage() ? damageNotedAt : context.now();
+        logDamaged = hasDamagedLog() || store.equals(context.ports.logStore());
         LOG.error("This node's disk is damaged, and is rebuilt as soon as the others can spare its vote: {}", detail);
         unreadDamage = detail;
         checkpoints.releaseAll();
@@ -249,9 +254,8 @@ public final class DiskReplica {
         context.requestReview();
     }
 
-    private boolean isNeeded(Raft raft) {
-        return raft.log().configuration().contains(raft.self())
-                && !othersCanCommit(raft.log().configuration());
+    private static boolean isVoter(Raft raft) {
+        return raft.log().configuration().contains(raft.self());
     }
 
     /** Returns when it next has work. */
@@ -569,7 +573,7 @@ public final class DiskReplica {
                 Objects.requireNonNull(context.bootstrapConfig()),
                 Objects.requireNonNull(image),
                 trust.flushCounter,
-                this::hasUnreadDamage);
+                this::hasDamagedLog);
         trust.onMemberStarted(member.group.raft);
         image = null;
         checkedLog = null;
@@ -601,6 +605,7 @@ public final class DiskReplica {
                 .filter(peer -> peer.standing().diskHealthy() && peer.standing().diskCaughtUp())
                 .filter(peer -> peer.report().disk().configuration().equals(voters))
                 // Of two damaged disks, each might otherwise count on the other.
+                .filter(peer -> peer.answeredAfter() > damageNotedAt)
                 .filter(peer -> !peer.report().vouching().damaged() || peer.seat.compareTo(context.name()) > 0)
                 .map(Peer::disk)
                 .toList();
@@ -702,6 +707,10 @@ public final class DiskReplica {
     @Nullable
     DiskImage image() {
         return image;
+    }
+
+    private boolean hasDamagedLog() {
+        return hasUnreadDamage() && logDamaged;
     }
 
     public boolean hasUnreadDamage() {

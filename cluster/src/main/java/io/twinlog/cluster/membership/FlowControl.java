@@ -53,6 +53,7 @@ public final class FlowControl implements LogFlow {
     private final ArrayDeque<Proposed> uncommitted = new ArrayDeque<>();
     private long uncommittedBytes;
     private long pausedUntil = Long.MIN_VALUE;
+    private long heldUntil = Long.MIN_VALUE;
 
     /** How long a commit takes with no queue. */
     private long quickestNanos = Long.MAX_VALUE;
@@ -101,7 +102,12 @@ public final class FlowControl implements LogFlow {
 
     @Override
     public long resumesAt() {
-        return throttle.resumesAt();
+        return Math.max(heldUntil, throttle.resumesAt());
+    }
+
+    /** Leaves no room until then, or until it is told an earlier time. */
+    public void holdUntil(long nanos) {
+        heldUntil = nanos;
     }
 
     @Override

@@ -33,6 +33,7 @@ public final class MemoryMember implements PayloadCopier {
     private final EpochTables tables;
     private final MemoryLog storage;
     private final PayloadRing payloads;
+    private final JoinerPacer pacer;
     private @Nullable MemoryFetch fetch;
     private boolean up;
     private boolean everLed;
@@ -42,6 +43,7 @@ public final class MemoryMember implements PayloadCopier {
         this.context = context;
         this.peers = peers;
         this.tables = tables;
+        this.pacer = new JoinerPacer(context, peers);
         this.payloads = new PayloadRing(4 * context.settings.sizes().appendBytes());
         RaftLog log = new RaftLog(Position.START, epoch.voters(), List.of());
         this.storage = new MemoryLog(tables, this::congested);
@@ -69,7 +71,11 @@ public final class MemoryMember implements PayloadCopier {
 
     public Logs.Proposal propose(ByteBuffer payload) {
         ByteBuffer copy = copy(group.raft.log().lastIndex() + 1, new ByteSource(payload));
-        return new Logs.Proposal(group.propose(copy), copy);
+        long index = group.propose(copy);
+        if (tables.isLarge(group.raft.log().entry(index))) {
+            pacer.onLargeEntry(index, group.control());
+        }
+        return new Logs.Proposal(index, copy);
     }
 
     @Override
@@ -100,7 +106,7 @@ public final class MemoryMember implements PayloadCopier {
         // A long backlog is applied a batch at a time, so that heartbeats are answered in between.
         for (long bytes = 0; tables.applied() < log.commitIndex() && bytes < batchBytes; ) {
             Entry entry = log.entry(tables.applied() + 1);
-            if (tables.isLarge(entry) && isASeatJoining()) {
+            if (tables.isLarge(entry) && pacer.isASeatJoining()) {
                 // Wherever its copy comes from, it then gets the next entries from the leader.
                 tables.noteCopy();
             }
@@ -112,11 +118,8 @@ public final class MemoryMember implements PayloadCopier {
         }
         raft.trim(tables.applied(), batchBytes);
         group.noteApplied(tables.applied());
-        return tables.applied() < log.commitIndex() || storage.holdsAcknowledgement() ? 0 : group.deadline();
-    }
-
-    private boolean isASeatJoining() {
-        return peers.present().stream().anyMatch(peer -> !peer.standing().memoryCaughtUp());
+        boolean resumes = raft.isLeader() && pacer.review(group.control());
+        return resumes || tables.applied() < log.commitIndex() || storage.holdsAcknowledgement() ? 0 : group.deadline();
     }
 
     private boolean congested() {

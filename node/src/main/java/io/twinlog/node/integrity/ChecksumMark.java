@@ -23,8 +23,9 @@ sealed interface ChecksumMark {
      * One step of a full comparison. They are numbered from zero.
      *
      * @param wantsOrigins false if the lock manager runs release 0.5
+     * @param coversAll whether the schema and the change log are compared too, which nodes do from feature level 6
      */
-    record Step(long verification, long number, Slice slice, boolean last, boolean wantsOrigins)
+    record Step(long verification, long number, Slice slice, boolean last, boolean wantsOrigins, boolean coversAll)
             implements ChecksumMark {}
 
     default byte[] encode() {
@@ -42,7 +43,7 @@ sealed interface ChecksumMark {
                         .write(out.writeByte(STEP)
                                 .writeLong(step.verification())
                                 .writeVarLong(step.number()));
-                out.writeBoolean(step.last()).writeBoolean(step.wantsOrigins());
+                out.writeBoolean(step.last()).writeBoolean(step.wantsOrigins()).writeBoolean(step.coversAll());
             }
         }
         return out.toByteArray();
@@ -61,6 +62,7 @@ sealed interface ChecksumMark {
                         in.readVarLong(),
                         Slice.decode(in),
                         in.readBoolean(),
+                        in.hasRemaining() && in.readBoolean(),
                         in.hasRemaining() && in.readBoolean());
             default -> throw new MalformedException("the memory log has a mark of kind " + kind);
         };

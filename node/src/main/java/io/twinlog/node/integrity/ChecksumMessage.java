@@ -79,8 +79,12 @@ sealed interface ChecksumMessage {
         CLEAN
     }
 
-    /** Ends a full comparison. It lists the tables for which the receiver is to be rebuilt. */
-    record Verdict(long verification, List<TableRef> differing, Scope scope) implements ChecksumMessage {}
+    /**
+     * Ends a full comparison. It lists the tables for which the receiver is to be rebuilt.
+     *
+     * @param notedBy a position of the memory log by which the disputes were noted. Release 0.6 gives none, and passes over it
+     */
+    record Verdict(long verification, List<TableRef> differing, Scope scope, long notedBy) implements ChecksumMessage {}
 
     default byte[] encode() {
         ByteSink out = new ByteSink().writeByte(PREFIX);
@@ -116,9 +120,7 @@ sealed interface ChecksumMessage {
                 out.writeByte(VERDICT)
                         .writeLong(verdict.verification())
                         .writeList(verdict.differing(), TableRef::write);
-                if (verdict.scope() != Scope.PARTIAL) {
-                    out.writeByte(verdict.scope().ordinal());
-                }
+                out.writeByte(verdict.scope().ordinal()).writeVarLong(verdict.notedBy());
             }
         }
         return out.toByteArray();
@@ -144,7 +146,8 @@ sealed interface ChecksumMessage {
                 Verdict verdict = new Verdict(
                         in.readLong(),
                         in.readList(TableRef::read),
-                        in.hasRemaining() ? in.readEnum(Scope.values()) : Scope.PARTIAL);
+                        in.hasRemaining() ? in.readEnum(Scope.values()) : Scope.PARTIAL,
+                        in.hasRemaining() ? in.readVarLong() : 0);
                 long id = verdict.verification();
                 if (id == INVALIDATE_MEMORY || id == INVALIDATE_DISK) {
                     yield new Invalidate(id == INVALIDATE_DISK ? Storage.DISK : Storage.MEMORY);

@@ -147,7 +147,9 @@ final class DivergenceEvidence {
 
     /** On a tie no seat is better than this one, and its copy gains it no vote. */
     boolean mayBeCopied(Storage storage) {
-        return disputesOf(storage).allMatch(dispute -> dispute.tied() || !dispute.withholdsOn(logs.name()));
+        boolean isBeingJudged = suspected.contains(storage) && !isUndecided(storage) && !unrecorded;
+        return !isBeingJudged
+                && disputesOf(storage).allMatch(dispute -> dispute.tied() || !dispute.withholdsOn(logs.name()));
     }
 
     /** The seats that are right in every decided table, unless this one is too. */

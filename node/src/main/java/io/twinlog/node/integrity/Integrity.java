@@ -15,6 +15,7 @@ import io.twinlog.transactions.state.TableRef;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -227,8 +228,8 @@ public final class Integrity {
         return verification != null && verification.id == findings.verification()
                 ? Optional.ofNullable(
                         verification.hear(findings, from, ports.clock().nowNanos()))
-                : Optional.of(
-                        new ChecksumMessage.Verdict(findings.verification(), List.of(), ChecksumMessage.Scope.PARTIAL));
+                : Optional.of(new ChecksumMessage.Verdict(
+                        findings.verification(), List.of(), ChecksumMessage.Scope.PARTIAL, 0));
     }
 
     /** Never call it from within the logs. Returns the nanoseconds until it, or what it has set going, next has work. */
@@ -246,6 +247,8 @@ public final class Integrity {
             if (!awaitsNote(verdict)) {
                 verdicts.remove(verdict);
                 obey(verdict);
+            } else if (!hasDisk) {
+                doubts.suspect(Storage.MEMORY);
             }
         }
         if (logs.diskOutvoted()) {
@@ -328,14 +331,18 @@ public final class Integrity {
 
     /**
      * A copy is never older than the tables that it replaces. So once this node has applied the note of the disputes, each
-     * source has too, and knows whether it is wrong itself. A replica that differs gets no note.
+     * source has too, and knows whether it is wrong itself. A replica that differs gets no note of its own.
      */
     private boolean awaitsNote(ChecksumMessage.Verdict verdict) {
-        return hasDisk
-                && verdict.scope() != ChecksumMessage.Scope.PARTIAL
+        return verdict.scope() != ChecksumMessage.Scope.PARTIAL
                 && surveys.containsKey(verdict.verification())
                 && verdict.differing().stream()
-                        .anyMatch(table -> doubts.noted().about(table).isEmpty());
+                        .anyMatch(table -> hasDisk ? doubts.noted().about(table).isEmpty() : isBehind(verdict));
+    }
+
+    private boolean isBehind(ChecksumMessage.Verdict verdict) {
+        return Objects.requireNonNull(surveys.get(verdict.verification())).stands()
+                && engine.memory().committed().position() < verdict.notedBy();
     }
 
     private void obey(ChecksumMessage.Verdict verdict) {

@@ -135,4 +135,8 @@ final class MarkWriter {
         return new ChecksumMark.Routine(
                 now, checksums.takeAtMark(random.nextLong(), tail, content.digest()), checksums.disk.latest());
     }
+
+    long committedPosition() {
+        return engine.memory().committed().position();
+    }
 }

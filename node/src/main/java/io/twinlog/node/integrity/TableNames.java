@@ -15,6 +15,8 @@ final class TableNames {
         Map<TableRef, String> names = new LinkedHashMap<>();
         names.put(TableRef.LEASES, "(leases)");
         names.put(TableRef.NOTES, "(notes)");
+        names.put(TableRef.CHANGE_LOG, "(change log)");
+        names.put(TableRef.CATALOG, "(schema)");
         for (Table table : schema.tables()) {
             names.put(TableRef.of(table), table.name());
             for (Index index : table.indexes()) {

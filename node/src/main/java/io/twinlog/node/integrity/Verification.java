@@ -43,6 +43,7 @@ final class Verification {
     private final DivergenceEvidence doubts;
     private final VerificationScan own;
     private final long begunAt;
+    private final boolean coversAll;
     /** Those that are compared. A seat may have another by the end. */
     private final Map<String, Long> disks;
 
@@ -54,6 +55,7 @@ final class Verification {
     private @Nullable Slice slice = Slice.first(SLICE_BYTES);
     private long steps;
     private long stepAt;
+    private long announcedAt;
     private @Nullable String trusted;
     private @Nullable Comparison result;
 
@@ -68,6 +70,7 @@ final class Verification {
         this.doubts = doubts;
         this.own = own;
         this.begunAt = now;
+        this.coversAll = logs.featureLevel() >= FeatureLevel.RELEASE_0_7;
         this.disks = logs.diskIds();
         this.stepAt = now;
         this.names = TableNames.of(schema);
@@ -103,7 +106,7 @@ final class Verification {
             return null;
         }
         boolean binding = scope != ChecksumMessage.Scope.PARTIAL;
-        return new ChecksumMessage.Verdict(id, binding ? result.outvotedIn(node) : List.of(), scope);
+        return new ChecksumMessage.Verdict(id, binding ? result.outvotedIn(node) : List.of(), scope, announcedAt);
     }
 
     /** Returns the verdict on that node, once there is one. The address is null for this node. */
@@ -153,7 +156,7 @@ final class Verification {
         Slice now = existing == null ? new Slice(Integer.MAX_VALUE, null, 0) : existing;
         Slice.Content content = now.read(tail);
         slice = existing == null ? null : now.next(content, tail);
-        ChecksumMark.Step step = new ChecksumMark.Step(id, steps++, now, slice == null, true);
+        ChecksumMark.Step step = new ChecksumMark.Step(id, steps++, now, slice == null, true, coversAll);
         own.take(step, content.digest());
         return step;
     }
@@ -189,6 +192,7 @@ final class Verification {
 
     private void announce(boolean recorded, String unfinished) {
         Comparison compared = judge();
+        announcedAt = marker.committedPosition();
         scope = recorded ? compared.scope() : ChecksumMessage.Scope.PARTIAL;
         if (scope == ChecksumMessage.Scope.CLEAN && !disks.equals(logs.diskIds())) {
             scope = ChecksumMessage.Scope.RECORDED;

@@ -3,30 +3,36 @@ package io.twinlog.node.integrity;
 import io.twinlog.ports.Store;
 import io.twinlog.ports.StoreKeys;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.StoredRow;
+import io.twinlog.transactions.state.StoredState;
 import io.twinlog.transactions.state.TableRef;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part in a full comparison: it reads its memory tables slice by slice, and a snapshot of its disk tables. */
 final class VerificationScan {
-    private static final byte[] FIRST_ROW = {StoreKeys.ROWS};
-    private static final byte[] END_OF_ROWS = {StoreKeys.ROWS + 1};
+    private static final byte[] FIRST_KEY = {StoreKeys.ENGINE};
+    private static final byte[] END_OF_KEYS = {StoreKeys.CHANGES + 1};
     private static final int PAGE_ROWS = 2048;
     private static final int PAGE_BYTES = 256 << 10;
 
     final long verification;
     private final Runnable onEnd;
     private final Map<TableRef, RowDigest> digests = new LinkedHashMap<>();
+    private final StoredState stored = new StoredState();
     private ChecksumMessage.Stage stage = ChecksumMessage.Stage.READING;
     private Store.@Nullable Snapshot snapshot;
     private long steps;
     private long pages;
     private boolean memoryRead;
     private boolean tellsOrigins;
+    private boolean coversAll;
     private boolean diskBegun;
     private boolean diskRead;
 
@@ -44,6 +50,7 @@ final class VerificationScan {
         add(new TableRef(step.slice().tableId(), false), digest);
         memoryRead = step.last();
         tellsOrigins = step.wantsOrigins();
+        coversAll = step.coversAll();
         finishIfRead();
     }
 
@@ -52,7 +59,7 @@ final class VerificationScan {
             diskBegun = true;
             tables.snapshot(taken -> {
                 snapshot = taken;
-                readPage(taken, FIRST_ROW);
+                readPage(taken, FIRST_KEY);
             });
         }
     }
@@ -62,20 +69,38 @@ final class VerificationScan {
             release();
             return;
         }
-        taken.scan(from, END_OF_ROWS, PAGE_ROWS, PAGE_BYTES, page -> {
+        taken.scan(from, END_OF_KEYS, PAGE_ROWS, PAGE_BYTES, page -> {
             pages++;
-            for (StoredRow row : page.rows()) {
-                add(tableOf(row.key()), new RowDigest(1, RowDigest.hash(row.key(), row.value())));
-            }
+            page.rows().forEach(this::read);
             if (page.more()) {
                 byte[] last = page.rows().getLast().key();
                 readPage(taken, Arrays.copyOf(last, last.length + 1));
             } else {
                 release();
+                add(TableRef.CATALOG, new RowDigest(0, schemaSum()));
                 diskRead = true;
                 finishIfRead();
             }
         });
+    }
+
+    private void read(StoredRow row) {
+        if (row.key()[0] == StoreKeys.ROWS) {
+            add(tableOf(row.key()), new RowDigest(1, RowDigest.hash(row.key(), row.value())));
+        } else if (row.key()[0] == StoreKeys.CHANGES) {
+            add(TableRef.CHANGE_LOG, new RowDigest(0, RowDigest.hash(row.key(), row.value())));
+        } else if (StoredState.isOfSchema(row)) {
+            stored.add(row);
+        }
+    }
+
+    /** The schema is encoded anew, since each node stored it with the release that it ran then. */
+    private long schemaSum() {
+        try {
+            return RowDigest.hash(FIRST_KEY, stored.schema().encode());
+        } catch (MalformedException | Failure | IllegalArgumentException unreadable) {
+            return 0;
+        }
     }
 
     private static TableRef tableOf(byte[] key) {
@@ -88,6 +113,9 @@ final class VerificationScan {
 
     private void finishIfRead() {
         if (memoryRead && diskRead) {
+            if (!coversAll) {
+                digests.keySet().removeAll(Set.of(TableRef.CATALOG, TableRef.CHANGE_LOG));
+            }
             end(ChecksumMessage.Stage.FINISHED);
         }
     }

@@ -60,8 +60,8 @@ final class MemoryShares {
 
         SharedStore tables = applier.memory().tables().store();
         tables.setCeiling(settings.tableBytes() + (settings.sharedBytes() - settings.tableBytes()) / 2);
-        if (joins) {
-            packIfTooLarge(tables);
+        if (joins || logs.leadership() == 0) {
+            packIfAbove(tables, joins && !applier.isCopying() ? settings.tableBytes() : settings.sharedBytes());
         }
         long used = tables.usedBytes();
         tableLimitBytes = logs.smallestTableLimit(used);
@@ -74,9 +74,11 @@ final class MemoryShares {
         }
     }
 
-    /** A copy's rows come in another order than they were written in, which can leave its trees half empty. */
-    private void packIfTooLarge(SharedStore tables) {
-        long limit = applier.isCopying() ? settings.sharedBytes() : settings.tableBytes();
+    /**
+     * A copy's rows come in another order than they were written in, which can leave its trees half empty. Its leaves also
+     * split at other times than the lock manager's, by whose size writes are admitted.
+     */
+    private void packIfAbove(SharedStore tables, long limit) {
         if (tables.usedBytes() <= limit) {
             packedBytes = 0;
         } else if (tables.usedBytes() > packedBytes + packedBytes / GROWTH_DIVISOR) {

@@ -290,6 +290,7 @@ public final class ChangeReads {
         if (log.reaches(command.after())
                 && (command.isForBackup() || !mayHaveSeenWrongRows(command.after(), command.seen()))) {
             tables.forEach(table -> memory.get().tables().quarantine().check(TableRef.of(table)));
+            memory.get().tables().quarantine().check(TableRef.CHANGE_LOG);
             return false;
         }
         succeed(

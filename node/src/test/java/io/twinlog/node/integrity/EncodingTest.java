@@ -44,7 +44,11 @@ class EncodingTest {
                         origin,
                         origin == null ? null : name(),
                         digests),
-                new ChecksumMessage.Verdict(random.nextLong(), some(this::table), any(ChecksumMessage.Scope.values()))
+                new ChecksumMessage.Verdict(
+                        random.nextLong(),
+                        some(this::table),
+                        any(ChecksumMessage.Scope.values()),
+                        random.nextInt(1 << 30))
             });
             check(note, note.encode(), ChecksumMessage::decode);
         }

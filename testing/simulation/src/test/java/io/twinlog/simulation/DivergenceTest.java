@@ -5,6 +5,7 @@ import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
 import static io.twinlog.simulation.Scripts.count;
 import static io.twinlog.simulation.Scripts.increment;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,10 +14,13 @@ import io.twinlog.client.Steps;
 import io.twinlog.node.integrity.VerifyReport;
 import io.twinlog.node.integrity.VerifyReport.Outcome;
 import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.StoreKeys;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.world.Disk;
+import io.twinlog.simulation.world.Uplink;
 import io.twinlog.transactions.state.DiskState;
+import io.twinlog.transactions.state.Disputes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -337,6 +341,67 @@ class DivergenceTest extends TamperedCluster {
     void aFullComparisonFindsAWrongMemoryIndex(Victim who) {
         SimulatedNode victim = choose(who);
         addStrayEntry(victim, table(MEMORY).indexes().getFirst().id());
+
+        expectOnlyDiffering(cluster.verify(), victim);
+        expectRebuildOf(victim);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FOLLOWER", "LOCK_MANAGER"})
+    void aFullComparisonFindsAWrongChangeLog(Victim who) {
+        SimulatedNode victim = choose(who);
+        Map.Entry<byte[], byte[]> change = victim.tableDisk().rows().lowerEntry(new byte[] {StoreKeys.CHANGES + 1});
+        assertThat(change.getKey()).startsWith(StoreKeys.CHANGES);
+        victim.tableDisk().tamper(change.getKey(), changed(change.getValue()));
+
+        expectOnlyDiffering(cluster.verify(), victim);
+        expectRebuildOf(victim);
+    }
+
+    @Test
+    void aReplicaDoesNotCopyASeatThatHasYetToHearItsOwnVerdict() {
+        SimulatedNode leader = cluster.awaitLeader();
+        List<SimulatedNode> followers = cluster.nodesExcept(List.of(leader, replica));
+        SimulatedNode wrong = followers.getFirst();
+        cluster.network().cut(replica.host(), followers.getLast().host());
+        cluster.runFor(4 * SECOND);
+        int index = table(MEMORY).indexes().getFirst().id();
+        addStrayEntry(wrong, index);
+        addStrayEntry(replica, index);
+        byte[] stray = lastKey(wrong, index);
+        wrong.host().downlink().set(Uplink.Condition.delayed(5 * MILLISECOND));
+
+        leader.life().task().deliver(() -> leader.node().integrity().verify(_ -> {}));
+        while (Disputes.notedIn(leader.node().engine().stillMemory()).all().isEmpty()) {
+            cluster.runFor(MILLISECOND);
+        }
+        cluster.network().cutOneWay(leader.host(), wrong.host());
+        cluster.runFor(350 * MILLISECOND);
+
+        assertThat(replica.ready() && status(replica).waitingFor().isEmpty())
+                .as("serves, though only the wrong seat feeds it")
+                .isFalse();
+        cluster.network().heal();
+        cluster.await("the replica is outvoted", () -> status(replica).divergences() > 0);
+        cluster.awaitReady(List.of(replica));
+
+        assertThat(lastKey(replica, index)).isNotEqualTo(stray);
+        cluster.runFor(5 * SECOND);
+        assertThat(status(replica).divergences()).isOne();
+    }
+
+    private static byte[] lastKey(SimulatedNode node, int tableId) {
+        return lastRow(node.node().engine().stillMemory().tables().table(tableId))
+                .key();
+    }
+
+    @Test
+    void aFullComparisonFindsAWrongStoredSchema() {
+        SimulatedNode victim = follower();
+        Map.Entry<byte[], byte[]> table = victim.tableDisk().rows().lowerEntry(new byte[] {StoreKeys.ENGINE, 'u'});
+        String renamed = new String(table.getValue(), ISO_8859_1).replace("text", "next");
+        assertThat(renamed).contains("next");
+        victim.tableDisk().tamper(table.getKey(), renamed.getBytes(ISO_8859_1));
 
         expectOnlyDiffering(cluster.verify(), victim);
         expectRebuildOf(victim);

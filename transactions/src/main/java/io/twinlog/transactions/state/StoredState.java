@@ -19,11 +19,7 @@ public final class StoredState {
     /** Takes each row under {@link StoreKeys#ENGINE}, in order, and keeps little of them. */
     public void add(StoredRow row) {
         int kind = kindOf(row);
-        if (kind == DiskKeys.HEAD
-                || kind == DiskKeys.SCHEMA
-                || kind == DiskKeys.TABLE
-                || kind == DiskKeys.TIME
-                || kind == DiskKeys.CHANGE_LOG) {
+        if (kind == DiskKeys.HEAD || isOfSchema(row) || kind == DiskKeys.TIME || kind == DiskKeys.CHANGE_LOG) {
             rows.add(row);
         } else if (kind == DiskKeys.OUTBOX && DiskCommand.decode(row.value()) instanceof DiskCommand.Commit commit) {
             outbox.add(UnsettledCommit.Outline.of(commit));
@@ -86,6 +82,10 @@ public final class StoredState {
     /** A time that the clock by which rows expire had reached, if any was stored. */
     public Optional<Long> expiryMillis() {
         return Optional.ofNullable(loaded().time()).map(StoredTime::millis);
+    }
+
+    public static boolean isOfSchema(StoredRow row) {
+        return kindOf(row) == DiskKeys.SCHEMA || kindOf(row) == DiskKeys.TABLE;
     }
 
     private static int kindOf(StoredRow row) {

@@ -14,7 +14,10 @@ public record TableRef(int id, boolean onDisk) {
     /** One row for each lease that has not been swept away. */
     public static final TableRef LEASES = new TableRef(0, false);
 
-    /** Has no rows. Schema changes lock it, so that they happen one at a time. */
+    /** Stands for the {@link ChangeLog} when nodes are compared. */
+    public static final TableRef CHANGE_LOG = new TableRef(0, true);
+
+    /** Stands for the stored schema. Schema changes lock it, so that they happen one at a time. */
     public static final TableRef CATALOG = new TableRef(1, true);
 
     /** What a lock manager has noted for the next one. */

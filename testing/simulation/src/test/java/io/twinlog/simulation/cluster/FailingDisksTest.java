@@ -8,6 +8,7 @@ import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.cluster.disklog.RestoreMark;
 import io.twinlog.ports.Coverage;
 import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.Store;
 import io.twinlog.simulation.world.Disk;
 import io.twinlog.simulation.world.DiskStore;
 import io.twinlog.simulation.world.Task;
@@ -104,6 +105,36 @@ class FailingDisksTest {
                 60 * SECOND);
         all.expectAgreement(all.nodes);
         assertThat(leader.cluster.status().epoch()).isOne();
+    }
+
+    @Test
+    void ofTwoDisksThatMeetDamageAtOnceOneKeepsItsVote() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        all.world.runFor(5 * SECOND);
+
+        for (ToyNode damaged : all.followers()) {
+            damaged.cluster.onStoreFault(damaged.tableStore, Store.Fault.CORRUPT, "block checksum mismatch");
+        }
+
+        all.await("both are rebuilt", () -> all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP) == 2, 60 * SECOND);
+        all.expectAgreement(all.nodes);
+        assertThat(all.leader().cluster.status().epoch()).isOne();
+    }
+
+    @Test
+    void aLeaderWithDamagedTablesStillFeedsAFollowerFromItsLog() {
+        ToyCluster all = withLongLog(3);
+        ToyNode leader = all.leader();
+        ToyNode behind = all.followers().getFirst();
+        ToyNode lost = all.followers().getLast();
+        behind.task.pause();
+        all.world.runFor(5 * SECOND);
+
+        lost.kill();
+        leader.cluster.onStoreFault(leader.tableStore, Store.Fault.UNREAD_DAMAGE, "block checksum mismatch");
+        behind.task.resume();
+
+        all.expectAgreement(List.of(leader, behind));
     }
 
     @ParameterizedTest

@@ -19,6 +19,7 @@ final class ToyNode {
     final Host host;
     final Disk logDisk;
     final Disk tableDisk;
+    DiskStore tableStore;
     ClusterSettings settings;
     Cluster cluster;
     Task task;
@@ -56,7 +57,7 @@ final class ToyNode {
         task = host.spawn();
         port = new PeerPort(all.network, task);
         DiskStore logStore = new DiskStore(all.world, task, logDisk);
-        DiskStore tableStore = new DiskStore(all.world, task, tableDisk);
+        tableStore = new DiskStore(all.world, task, tableDisk);
         disk = new ToyDisk(all.ledger);
         memory = new ToyMemory(all.ledger);
         proposeAt = 0;

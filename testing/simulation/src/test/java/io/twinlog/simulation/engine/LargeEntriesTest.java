@@ -19,6 +19,18 @@ class LargeEntriesTest extends EngineScenario {
 
     @Test
     void aCopyEndsThoughEntriesLargerThanTheWindowKeepComing() {
+        restartUnderLargeEntries(40, 100 * MILLISECOND);
+        assertThat(cluster.verify().flawless()).isTrue();
+    }
+
+    @Test
+    void aCopyEndsThoughTheyComeFasterThanItsLinkCarriesThem() {
+        restartUnderLargeEntries(100, 0);
+        cluster.runFor(2000 * MILLISECOND);
+        assertThat(cluster.verify().flawless()).isTrue();
+    }
+
+    private void restartUnderLargeEntries(int rounds, long pause) {
         load(
                 10_000,
                 (steps, number) -> steps.put(MEMORY, id(numbered(number)).and("data", new byte[1000]))
@@ -28,15 +40,14 @@ class LargeEntriesTest extends EngineScenario {
         joiner.host().downlink().set(Uplink.Condition.narrow(40 * MEGABYTE));
         joiner.start();
 
-        for (int round = 0; round < 40 && !joiner.ready(); round++) {
+        for (int round = 0; round < rounds && !joiner.ready(); round++) {
             run(steps -> steps.put(MEMORY, id("large").and("data", new byte[MEGABYTE]))
                     .quiet());
-            cluster.runFor(100 * MILLISECOND);
+            cluster.runFor(pause);
         }
 
         assertThat(joiner.ready())
                 .as("ready while the large entries still come")
                 .isTrue();
-        assertThat(cluster.verify().flawless()).isTrue();
     }
 }
