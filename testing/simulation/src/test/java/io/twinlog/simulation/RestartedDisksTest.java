@@ -1,5 +1,6 @@
 package io.twinlog.simulation;
 
+import io.twinlog.bugs.KnownBug;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
@@ -182,10 +183,11 @@ class RestartedDisksTest {
     void aNodeThatSawASeatLeaveMakesNobodyWaitForIt() {
         use(SimulatedCluster.start(1, 5));
         cluster.await(cluster.changeSeats(majority.getFirst(), majority));
-        cluster.runFor(2 * SECOND);
-        cluster.nodesExcept(majority.subList(0, 1)).forEach(SimulatedNode::kill);
+        cluster.runFor(2 * SECOND); restartOthersWithTheNewList(); }
 
-        for (SimulatedNode node : majority.subList(1, 3)) {
+private void restartOthersWithTheNewList() { cluster.nodesExcept(majority.subList(0, 1)).forEach(SimulatedNode::kill);
+
+for (SimulatedNode node : majority.subList(1, 3)) {
             node.setSettings(new NodeSettings(
                     ClusterSettings.defaults(node.name(), SimulatedCluster.seats(majority)), EngineSettings.DEFAULT));
             node.start();
@@ -196,6 +198,21 @@ class RestartedDisksTest {
     }
 
     @Test
+@KnownBug(journal = "a-node-that-missed-a-removal-awaits-the-seat", failsWith = "ready")
+void norDoesOneThatStartedWithTheOldListAndMissedTheRemoval() {
+use(SimulatedCluster.start(1, 5));
+SimulatedNode late = majority.getFirst();
+late.kill();
+cluster.isolate(List.of(late));
+late.start();
+assertThat(cluster.await(cluster.changeSeats(majority.getLast(), majority)).done()).isTrue();
+cluster.heal();
+cluster.runFor(10 * SECOND);
+assertThat(late.ready()).isTrue();
+restartOthersWithTheNewList();
+}
+
+@Test
     void fiveOfNineThatRestartNeedNoCommand() {
         use(SimulatedCluster.start(1, 9));
         majority.forEach(SimulatedNode::kill);
