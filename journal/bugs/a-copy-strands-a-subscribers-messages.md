@@ -1,9 +1,13 @@
-# In an Artemis cluster, a shared queue's copy strands messages
+# In an Artemis cluster, a shared queue's copy stranded messages
 
-**Open.** Found by an independent test of Artemis.
+**Found by** an independent test of Artemis.
 
-**How it shows.** A durable subscriber is away while messages are published on another broker. It gets none when it returns.
+**How it showed.** A durable subscriber was away while messages were published on another broker. It got none when it returned.
 
 **Cause.** Artemis prefers a local queue to a remote one if neither has a consumer, and by default moves nothing later.
 
-**Tried.** A copy with no consumer can start Artemis's redistribution when it hears of a remote one. The two brokers of that fix's test never formed a cluster, so neither the fix nor a test is in.
+**Fix.** A copy with no consumer starts Artemis's redistribution when it hears of a remote one.
+
+**Cost.** Shared queues are redistributed even without `redistribution-delay`.
+
+**Test.** `SharedQueuesTest.inAnArtemisClusterACopyPassesItsMessagesToTheSubscriber`.

@@ -1,11 +1,13 @@
-# A delayed will is published although its device has gone to another broker
+# A delayed will was published although its device had gone to another broker
 
-**Open.** Found by an independent test of the brokers.
+**Found by** an independent test of the brokers.
 
-**How it shows.** A device loses its connection to Artemis, and within its will's delay connects to another broker. The will is published.
+**How it showed.** A device lost its connection to Artemis, and within its will's delay connected to another broker. The will was published.
 
 **Cause.** Artemis knows only of devices that return to it.
 
-**What was tried.** The check of the will's permission asked who has the ID, and dropped the will if another broker did. The test still failed, and the reason was not found. That would also miss a device that has left again, which needs a watch of the ID while the will waits.
+**Fix.** From its first client with a delayed will, a broker watches `mqtt_clients`. It drops a will that is due if it has seen the ID on another broker, or finds it there. In an outage, or after a gap that hid a whole visit, it cannot know, and publishes.
 
-**Test.** The two cases "a delayed will is dropped…" in `adapters/test/scenarios.test.js`, marked `todo`.
+**Cost.** Such a broker hears of every connection in the cluster. A watch for each waiting will would pass the limit of 1,024.
+
+**Test.** `StoredSessionsTest.aDelayedWillIsDroppedIfItsDeviceIsOrHasBeenOnAnotherBroker`, and "a delayed will is dropped…" in `adapters/test/scenarios.test.js`.

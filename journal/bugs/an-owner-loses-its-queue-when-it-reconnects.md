@@ -1,9 +1,13 @@
-# The owner of an exclusive queue loses its consumer when it reconnects
+# The owner of an exclusive queue lost its consumer when it reconnected
 
-**Open.** Found by an independent test of Artemis.
+**Found by** an independent test of Artemis.
 
-**How it shows.** After a broken link that the broker has yet to notice, a CORE client's `receive` neither returns nor throws.
+**How it showed.** After a broken link that the broker had yet to notice, a CORE client's `receive` neither returned nor threw.
 
-**Cause.** Its own dead connection still owns the queue, and the client makes its consumers again only once.
+**Cause.** Its own dead connection still owned the queue. The client makes its consumers again only once, and asks for no answer.
 
-**Tried.** Giving the queue to a connection that opens a session of the owner's name and user. That fix's test still got no message, so neither is in.
+**Fix.** Such a consumer is made, and gets messages once its connection owns the queue. Handing the queue over at once failed: the client renames its sessions, so nothing ties the two connections together.
+
+**Cost.** It waits until Artemis gives the old connection up, by default a minute.
+
+**Test.** `SharedQueuesTest.anOwnerThatReconnectsKeepsItsQueue`.

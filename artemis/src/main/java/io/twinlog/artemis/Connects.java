@@ -33,6 +33,11 @@ final class Connects {
                 : !connect.variableHeader().isCleanSession();
     }
 
+    static boolean hasDelayedWill(MqttConnectMessage connect) {
+        return connect.variableHeader().isWillFlag()
+                && isSet(connect.payload().willProperties(), MqttPropertyType.WILL_DELAY_INTERVAL);
+    }
+
     private static boolean isSet(MqttProperties properties, MqttPropertyType interval) {
         var seconds = properties.getProperty(interval.value());
         return seconds != null && !seconds.value().equals(0);
@@ -84,7 +89,7 @@ final class Connects {
         MqttConnectVariableHeader flags = connect.variableHeader();
         MqttConnectPayload client = connect.payload();
         ConnectBuilder brief = cleanStartOfItsUser(connect).clientId(client.clientIdentifier());
-        if (flags.isWillFlag() && !isSet(client.willProperties(), MqttPropertyType.WILL_DELAY_INTERVAL)) {
+        if (flags.isWillFlag() && !hasDelayedWill(connect)) {
             brief.willFlag(true)
                     .willTopic(client.willTopic())
                     .willMessage(client.willMessageInBytes())

@@ -2,6 +2,7 @@ package io.twinlog.artemis;
 
 import java.lang.invoke.VarHandle;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
@@ -20,6 +21,21 @@ record QueueCopies(ActiveMQServer server, QueueTraffic traffic) {
     private static final VarHandle SETTINGS =
             PrivateFields.find(QueueImpl.class, "queueConfiguration", QueueConfiguration.class);
 
+    private static final List<Function<QueueConfiguration, ?>> TUNING = List.of(
+            QueueConfiguration::isEnabled,
+            QueueConfiguration::isPurgeOnNoConsumers,
+            QueueConfiguration::getRingSize,
+            QueueConfiguration::isLastValue,
+            QueueConfiguration::getLastValueKey,
+            QueueConfiguration::isNonDestructive,
+            QueueConfiguration::getMaxConsumers,
+            QueueConfiguration::getConsumersBeforeDispatch,
+            QueueConfiguration::getDelayBeforeDispatch,
+            QueueConfiguration::isGroupRebalance,
+            QueueConfiguration::isGroupRebalancePauseDispatch,
+            QueueConfiguration::getGroupBuckets,
+            QueueConfiguration::getGroupFirstKey);
+
     static boolean lasts(Queue queue) {
         return queue.isDurable() && !queue.isTemporary();
     }
@@ -33,9 +49,15 @@ record QueueCopies(ActiveMQServer server, QueueTraffic traffic) {
                 && Objects.equals(queue.getFilter(), FilterImpl.createFilter(definition.getFilterString()));
     }
 
-    void make(QueueConfiguration definition) throws Exception {
+    void make(QueueConfiguration given) throws Exception {
+        // A definition leaves this default out, and an update would then keep the old value.
+        QueueConfiguration definition =
+                QueueConfiguration.of(given).setEnabled(!Boolean.FALSE.equals(given.isEnabled()));
         Queue queue = server.createQueue(QueueConfiguration.of(definition), true);
-        if (queue.isConfigurationManaged() || (fits(queue, definition) && !queue.isAutoCreated())) {
+        if (queue.isConfigurationManaged()
+                || (fits(queue, definition)
+                        && !queue.isAutoCreated()
+                        && TUNING.stream().noneMatch(setting -> differ(queue, definition, setting)))) {
             return;
         }
         if (!queue.getAddress().equals(definition.getAddress())) {
@@ -44,14 +66,17 @@ record QueueCopies(ActiveMQServer server, QueueTraffic traffic) {
                 || differ(queue, definition, QueueConfiguration::isLastValue)
                 || differ(queue, definition, QueueConfiguration::getLastValueKey)) {
             traffic.whileUnused(queue, () -> traffic.withoutSendsTo(queue.getAddress(), () -> replace(definition)));
-        } else if (!fits(queue, definition)
-                // These two would drop messages that it has.
-                || differ(queue, definition, QueueConfiguration::isPurgeOnNoConsumers)
-                || differ(queue, definition, QueueConfiguration::getRingSize)) {
+        } else if (!fits(queue, definition) || wouldDropMessages(queue, definition)) {
             traffic.whileUnused(queue, () -> adopt(queue, definition));
         } else {
             adopt(queue, definition);
         }
+    }
+
+    private static boolean wouldDropMessages(Queue queue, QueueConfiguration definition) {
+        long ring = Objects.requireNonNullElse(definition.getRingSize(), -1L);
+        return (Boolean.TRUE.equals(definition.isPurgeOnNoConsumers()) && !queue.isPurgeOnNoConsumers())
+                || (ring >= 0 && (queue.getRingSize() < 0 || ring < queue.getRingSize()));
     }
 
     private static boolean differ(Queue queue, QueueConfiguration definition, Function<QueueConfiguration, ?> setting) {

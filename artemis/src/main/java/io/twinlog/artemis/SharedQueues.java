@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
@@ -26,6 +27,8 @@ import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.api.core.management.CoreNotificationType;
+import org.apache.activemq.artemis.api.core.management.ManagementHelper;
 import org.apache.activemq.artemis.core.filter.impl.FilterImpl;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.remoting.CloseListener;
@@ -36,6 +39,7 @@ import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
 import org.apache.activemq.artemis.core.server.ServerConsumer;
 import org.apache.activemq.artemis.core.server.ServerSession;
+import org.apache.activemq.artemis.core.server.management.Notification;
 import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +48,7 @@ final class SharedQueues implements AutoCloseable {
     private record Declaration(SecurityAuth session, SimpleString queue) {}
 
     final QueueTraffic traffic;
+    final ReturningOwners returning;
 
     private final ActiveMQServer server;
     private final QueueCopies copies;
@@ -61,6 +66,9 @@ final class SharedQueues implements AutoCloseable {
     /** The definitions of subscriptions that got a consumer while Twinlog could not be asked whether they had ended. */
     private final JournalMap resumed;
 
+    /** The queues that wait to give way to another definition. */
+    private final Set<String> toReplace = ConcurrentHashMap.newKeySet();
+
     /** The shared queues of each address that is being removed. */
     private final Map<SimpleString, List<String>> leaving = new ConcurrentHashMap<>();
 
@@ -77,6 +85,7 @@ final class SharedQueues implements AutoCloseable {
         this.queues = new Queues(broker, this::reconcile);
         this.twinlog = new BoundedWait(queues::probe);
         this.traffic = new QueueTraffic(server, this::covers);
+        this.returning = new ReturningOwners(server);
         this.copies = new QueueCopies(server, traffic);
         this.shared = new JournalMap(server, "twinlog.queues.shared");
         this.resumed = new JournalMap(server, "twinlog.queues.resumed");
@@ -87,7 +96,26 @@ final class SharedQueues implements AutoCloseable {
             shared.load();
             resumed.load();
             traffic.notePreparedTransactions();
+            server.getManagementService().addNotificationListener(this::onNotification);
+            server.getRemotingService().addIncomingInterceptor(returning);
             queues.start();
+        }
+    }
+
+    /** In an Artemis cluster, a copy catches messages that would have gone to the broker where the queue was declared. */
+    private void onNotification(Notification news) {
+        if (news.getType() == CoreNotificationType.CONSUMER_CREATED) {
+            SimpleString name = news.getProperties().getSimpleStringProperty(ManagementHelper.HDR_ROUTING_NAME);
+            Queue copy = name == null || shared.get(name.toString()) == null ? null : server.locateQueue(name);
+            if (copy != null
+                    && copy.getConsumerCount() == 0
+                    && news.getProperties().getIntProperty(ManagementHelper.HDR_DISTANCE) > 0) {
+                copy.addRedistributor(Math.max(
+                        0,
+                        server.getAddressSettingsRepository()
+                                .getMatch(copy.getAddress().toString())
+                                .getRedistributionDelay()));
+            }
         }
     }
 
@@ -98,7 +126,7 @@ final class SharedQueues implements AutoCloseable {
         } else if (action == CheckType.CONSUME) {
             Queue queue = server.locateQueue(name);
             if (queue != null) {
-                ownIfExclusive(queue, session);
+                returning.ownNowOrLater(queue, session.getRemotingConnection(), () -> ownIfExclusive(queue, session));
             }
         }
     }
@@ -164,6 +192,9 @@ final class SharedQueues implements AutoCloseable {
                 shared.put(name, own);
             }
         } catch (TimeoutException outage) {
+            if (toReplace.contains(name)) {
+                throw new ActiveMQIllegalStateException(outage.getMessage());
+            }
             resumed.put(name, own);
             queues.onChange(name);
         }
@@ -259,26 +290,32 @@ final class SharedQueues implements AutoCloseable {
         Optional<Queues.Entry> entry = queues.read(name).join();
         String definition = definitionIn(entry);
         if (wanted != null) {
-            if (before != null && isOutdated(before, entry)) {
-                queues.redeclare(name, wanted).join();
+            // Another definition may be later than the subscriber, and have subscribers of its own.
+            if (before != null && entry.isPresent() && definition == null) {
+                queues.declare(name, wanted).join();
                 definition = wanted;
             }
             resumed.remove(name);
+        }
+        boolean differs = before != null && !standsFor(before, definition);
+        if (differs && definition != null) {
+            toReplace.add(name);
+        } else {
+            toReplace.remove(name);
         }
         if (definition == null) {
             shared.remove(name);
             if (entry.isPresent() && before != null && isDeclared(before)) {
                 copies.destroy(before);
             }
-        } else if (before != null && standsFor(before, definition)) {
-            shared.put(name, definition);
-        } else {
+        } else if (before == null || differs || !definition.equals(shared.get(name))) {
             shared.remove(name);
             QueueConfiguration queue = QueueConfiguration.fromJSON(definition).setName(name);
-            if (before != null && isOfMqtt(before)) {
+            if (before != null && differs && isOfMqtt(before)) {
                 throw new IllegalStateException("an MQTT subscription has its name");
             } else if (covers(queue.getAddress())) {
                 copies.make(queue);
+                toReplace.remove(name);
                 shared.put(name, definition);
             }
         }

@@ -21,6 +21,7 @@ final class Store implements AutoCloseable {
     final BacklogRoom backlogs = new BacklogRoom();
     final Intake intake = new Intake(System::nanoTime);
     final SessionAuditor auditor;
+    final DelayedWills wills;
 
     private final Settings settings;
     private final ActiveMQServer server;
@@ -44,7 +45,8 @@ final class Store implements AutoCloseable {
         this.sessions = new SessionRules(server, queues, subscriptions);
         this.connectionLogins = new ConnectionLogins(broker.logins(), caches, sessions::onNewRights);
         this.server = server;
-        this.check = sessions.checkBy(connectionLogins);
+        this.wills = new DelayedWills(server, broker);
+        this.check = wills.after(sessions.checkBy(connectionLogins));
         this.auditor = new SessionAuditor(server, broker.sessionAudit(), ids);
         this.shelf = new SessionShelf(server, ids, auditor.stamps(), subscriptions);
         this.ended = new EndedSessions(broker, shelf);

@@ -215,7 +215,8 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
     private void onAccepted(Connection own) {
         login = own.login();
         CompletableFuture<?> dated = held.hasSentAhead() ? own.noteOwner() : NOW;
-        then(held.catchUp().thenCompose(unused -> dated), unused -> askForId(own));
+        CompletableFuture<?> watched = Connects.hasDelayedWill(connect()) ? store.wills.expectOne() : NOW;
+        then(held.catchUp().thenCompose(unused -> dated).thenCompose(unused -> watched), unused -> askForId(own));
     }
 
     private void askForId(Connection own) {

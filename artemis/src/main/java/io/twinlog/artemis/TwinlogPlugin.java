@@ -221,7 +221,9 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     @Override
     public boolean canAccept(ServerConsumer consumer, MessageReference reference) {
         Store open = store;
-        return open == null || open.sessions.mayDeliver(consumer, reference.getMessage());
+        return open == null
+                || ((open.queues == null || !open.queues.returning.waits(consumer))
+                        && open.sessions.mayDeliver(consumer, reference.getMessage()));
     }
 
     @Override

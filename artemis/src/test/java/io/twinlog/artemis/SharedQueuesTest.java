@@ -7,6 +7,8 @@ import static io.twinlog.client.Columns.with;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.twinlog.artemis.Fleet.Artemis;
 import io.twinlog.artemis.Fleet.Commits;
@@ -15,18 +17,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
+import org.apache.activemq.artemis.api.core.ActiveMQNotConnectedException;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.api.core.client.ClientConsumer;
 import org.apache.activemq.artemis.api.core.client.ClientProducer;
 import org.apache.activemq.artemis.api.core.client.ClientSession;
+import org.apache.activemq.artemis.core.client.impl.ClientSessionFactoryImpl;
+import org.apache.activemq.artemis.core.client.impl.ClientSessionInternal;
+import org.apache.activemq.artemis.core.remoting.impl.netty.NettyConnection;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
 import org.apache.activemq.artemis.core.transaction.impl.XidImpl;
 import org.junit.jupiter.api.AfterAll;
@@ -269,6 +277,97 @@ class SharedQueuesTest {
 
         assertThat(fleet.db.get("fleet_queues", with("name", "jobs.moved"))).isEmpty();
         target.server().stop();
+    }
+
+    @Test
+    void aQueueThatIsDeclaredAgainStopsDroppingMessagesThoughItIsInUse() throws Exception {
+        share(anycast("jobs.ring").setRingSize(1L).setPurgeOnNoConsumers(true).setEnabled(false));
+        fleet.session(west, "office").createConsumer("jobs.ring");
+
+        delete(operator, "jobs.ring");
+        share(anycast("jobs.ring"));
+
+        awaitOnWest(
+                "jobs.ring", queue -> queue.getRingSize() < 0 && !queue.isPurgeOnNoConsumers() && queue.isEnabled());
+    }
+
+    @Test
+    void aSubscriberOfAnOutageUndoesNoLaterDeclaration() throws Exception {
+        share(QueueConfiguration.of("app.orders").setAddress("jobs.old"));
+        ClientSession subscriber = fleet.session(west, "office");
+        FutureTask<Boolean> stop = new FutureTask<>(() -> {
+            west.server().stop();
+            return true;
+        });
+        fleet.cluster.pause("n1");
+        try {
+            subscriber.createConsumer("app.orders").close();
+            new Thread(stop).start();
+            await(() -> west.server().getState() == ActiveMQServer.SERVER_STATE.STOPPED);
+        } finally {
+            fleet.cluster.resume("n1");
+        }
+        stop.get();
+        delete(operator, "app.orders");
+        patiently(() ->
+                Fleet.declare(operator, QueueConfiguration.of("app.orders").setAddress("jobs.new")));
+
+        west.server().start();
+
+        awaitOnWest("app.orders", queue -> queue.getAddress().toString().equals("jobs.new"));
+    }
+
+    @Test
+    void anOwnerThatReconnectsKeepsItsQueue() throws Exception {
+        ClientSession owner = fleet.session(west, "office");
+        var link = (ClientSessionFactoryImpl) owner.getSessionFactory();
+        link.setReconnectAttempts(5);
+        patiently(() -> Fleet.declare(owner, anycast("jobs.back").setExclusive(true)));
+        ClientConsumer consumer = patiently(() -> owner.createConsumer("jobs.back"));
+        owner.start();
+        var old = west.server()
+                .getSessionByID(((ClientSessionInternal) owner).getName())
+                .getRemotingConnection();
+        var known = (NettyConnection) old.getTransportConnection();
+        known.getNettyChannel().pipeline().addFirst(new SilentLink());
+
+        link.getConnection().fail(new ActiveMQNotConnectedException());
+        awaitOnWest("jobs.back", queue -> queue.getConsumerCount() == 2);
+        send(fleet.session(west, "office"), "jobs.back");
+        old.fail(new ActiveMQNotConnectedException());
+
+        assertThat(consumer.receive(Fleet.PATIENCE.toMillis())).isNotNull();
+        assertThat(link.getConnection().getTransportLocalAddress())
+                .endsWith(fleet.db
+                        .get("fleet_queue_clients", with("id", "jobs.back"))
+                        .orElseThrow()
+                        .getString("address"));
+    }
+
+    /** The broker hears nothing more of it, not even its end. */
+    private static final class SilentLink extends SimpleChannelInboundHandler<Object> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, Object bytes) {}
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {}
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {}
+    }
+
+    @Test
+    void inAnArtemisClusterACopyPassesItsMessagesToTheSubscriber() throws Exception {
+        List<Artemis> pair = fleet.startPair("north", "south");
+        share(QueueConfiguration.of("app.news").setAddress("jobs.news"));
+        await(() -> pair.stream().allMatch(broker -> broker.queuesKnownAs("app.news") == 2));
+
+        send(fleet.session(pair.get(1), "office"), "jobs.news");
+
+        take(fleet.session(pair.get(0), "office"), "app.news");
+        for (Artemis broker : pair) {
+            broker.server().stop();
+        }
     }
 
     private static QueueConfiguration anycast(String name) {

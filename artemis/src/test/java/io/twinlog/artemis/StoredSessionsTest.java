@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
 import io.netty.handler.codec.mqtt.MqttUnsubAckMessage;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.twinlog.broker.Login;
@@ -166,6 +168,50 @@ class StoredSessionsTest {
                 .isFalse();
     }
 
+    @Test
+    void aDelayedWillIsDroppedIfItsDeviceIsOrHasBeenOnAnotherBroker() throws Exception {
+        BareClient heir = fleet.device(east, "heir", "office");
+        assertThat(heir.subscribe("wills")).isTrue();
+        DelayedWills wills = TwinlogPlugin.storeOf(
+                        "fleet", MQTTStateManager.getInstance(east.server()).getConnectedClient("heir"))
+                .orElseThrow()
+                .wills;
+        List<String> devices = List.of("mover", "visitor", "lost");
+        for (String clientId : devices) {
+            var connect = as(clientId)
+                    .protocolVersion(MqttVersion.MQTT_5)
+                    .properties(anHour(MqttPropertyType.SESSION_EXPIRY_INTERVAL))
+                    .willFlag(true)
+                    .willTopic("wills")
+                    .willMessage(clientId.getBytes(UTF_8))
+                    .willProperties(anHour(MqttPropertyType.WILL_DELAY_INTERVAL));
+            BareClient.admitted(east.port(), connect.build()).close();
+            awaitAbsence(clientId);
+        }
+
+        BareClient.admitted(west.port(), as("visitor").build()).close();
+        awaitAbsence("visitor");
+        Fleet.await(() -> wills.hasMoved(
+                StoredSession.of(east.server(), "visitor").orElseThrow().state()));
+        fleet.opened(BareClient.admitted(west.port(), as("mover").build()));
+        for (String clientId : devices) {
+            // The end of a session makes its will due.
+            StoredSession.of(east.server(), clientId).orElseThrow().discard();
+        }
+
+        assertThat(heir.receive()).isEqualTo("lost");
+    }
+
+    private static MqttProperties anHour(MqttPropertyType interval) {
+        MqttProperties properties = new MqttProperties();
+        properties.add(new MqttProperties.IntegerProperty(interval.value(), 3600));
+        return properties;
+    }
+
+    private static void awaitAbsence(String clientId) {
+        Fleet.await(() -> fleet.db.get("fleet_clients", with("id", clientId)).isEmpty());
+    }
+
     private static void setPassword(String user, byte[] password) {
         fleet.db.put(
                 "fleet_users",
@@ -183,7 +229,7 @@ class StoredSessionsTest {
         try (BareClient device = lasting(clientId)) {
             assertThat(device.subscribe(filter)).isTrue();
         }
-        Fleet.await(() -> fleet.db.get("fleet_clients", with("id", clientId)).isEmpty());
+        awaitAbsence(clientId);
     }
 
     private static BareClient lasting(String clientId) throws IOException {

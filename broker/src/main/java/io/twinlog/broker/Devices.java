@@ -42,6 +42,10 @@ public record Devices(Twinlog db, String tables) {
     }
 
     private String clients() {
+        return tableOf(tables);
+    }
+
+    static String tableOf(String tables) {
         return tables + "_clients";
     }
 

@@ -1,0 +1,110 @@
+package io.twinlog.artemis;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.apache.activemq.artemis.api.core.ActiveMQException;
+import org.apache.activemq.artemis.api.core.Interceptor;
+import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.core.protocol.core.Packet;
+import org.apache.activemq.artemis.core.protocol.core.impl.wireformat.SessionCreateConsumerMessage;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.server.ServerConsumer;
+import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
+import org.apache.activemq.artemis.utils.CompositeAddress;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A CORE client that has reconnected makes its consumers again, once, and hears no refusal. So one that cannot have its exclusive
+ * queue yet is made all the same, and gets no message until its connection owns the queue.
+ */
+final class ReturningOwners implements Interceptor {
+    @FunctionalInterface
+    interface Claim {
+        void own() throws ActiveMQException;
+    }
+
+    private static final long FIRST_PAUSE_MILLIS = 100;
+    private static final long LONGEST_PAUSE_MILLIS = 2000;
+
+    private record Waiter(String connection, SimpleString queue) {
+        static Waiter of(ServerConsumer consumer) {
+            return new Waiter(String.valueOf(consumer.getConnectionID()), consumer.getQueueName());
+        }
+    }
+
+    private final ActiveMQServer server;
+    private final Cache<RemotingConnection, Set<SimpleString>> formerQueues =
+            Caffeine.newBuilder().weakKeys().build();
+    private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
+
+    ReturningOwners(ActiveMQServer server) {
+        this.server = server;
+    }
+
+    @Override
+    public boolean intercept(Packet packet, RemotingConnection connection) {
+        if (packet instanceof SessionCreateConsumerMessage again && !again.isRequiresResponse()) {
+            formerQueues
+                    .get(connection, first -> ConcurrentHashMap.newKeySet())
+                    .add(CompositeAddress.extractQueueName(again.getQueueName()));
+        }
+        return true;
+    }
+
+    void ownNowOrLater(Queue queue, RemotingConnection connection, Claim claim) throws ActiveMQException {
+        try {
+            claim.own();
+        } catch (ActiveMQException refusal) {
+            if (!formerQueues.asMap().getOrDefault(connection, Set.of()).contains(queue.getName())) {
+                throw refusal;
+            }
+            Waiter waiter = new Waiter(connection.getID().toString(), queue.getName());
+            if (waiters.add(waiter)) {
+                LoggerFactory.getLogger(ReturningOwners.class)
+                        .info(
+                                "A consumer that has reconnected waits for {}: {}",
+                                queue.getName(),
+                                refusal.getMessage());
+                tryLater(waiter, connection, claim, FIRST_PAUSE_MILLIS);
+            }
+        }
+    }
+
+    boolean waits(ServerConsumer consumer) {
+        return !waiters.isEmpty() && waiters.contains(Waiter.of(consumer));
+    }
+
+    private void tryLater(Waiter waiter, RemotingConnection connection, Claim claim, long pause) {
+        var unused = new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, ThreadLocalRandom.current().nextLong(pause / 2, pause), TimeUnit.MILLISECONDS)
+                .thenCompose(due -> BrokerTask.start(server, () -> endWait(waiter, connection, claim)))
+                .whenComplete((done, refusal) -> {
+                    if (refusal != null && server.isActive()) {
+                        tryLater(waiter, connection, claim, Math.min(2 * pause, LONGEST_PAUSE_MILLIS));
+                    }
+                });
+    }
+
+    private void endWait(Waiter waiter, RemotingConnection connection, Claim claim) throws ActiveMQException {
+        Queue queue = server.locateQueue(waiter.queue);
+        if (queue != null
+                && queue.getConsumers().stream()
+                        .anyMatch(any -> any instanceof ServerConsumer its
+                                && Waiter.of(its).equals(waiter))) {
+            claim.own();
+            waiters.remove(waiter);
+            queue.resetAllIterators();
+            queue.deliverAsync();
+        } else if (connection.isDestroyed()) {
+            waiters.remove(waiter);
+        } else {
+            throw new ActiveMQException("its consumer may be yet to come");
+        }
+    }
+}
