@@ -1,6 +1,5 @@
 package io.twinlog.simulation;
 
-import io.twinlog.bugs.KnownBug;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
@@ -9,6 +8,7 @@ import static io.twinlog.simulation.Scripts.increment;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.cluster.ClusterStatus;
 import io.twinlog.node.NodeSettings;
@@ -183,11 +183,14 @@ class RestartedDisksTest {
     void aNodeThatSawASeatLeaveMakesNobodyWaitForIt() {
         use(SimulatedCluster.start(1, 5));
         cluster.await(cluster.changeSeats(majority.getFirst(), majority));
-        cluster.runFor(2 * SECOND); restartOthersWithTheNewList(); }
+        cluster.runFor(2 * SECOND);
+        restartOthersWithTheNewList();
+    }
 
-private void restartOthersWithTheNewList() { cluster.nodesExcept(majority.subList(0, 1)).forEach(SimulatedNode::kill);
+    private void restartOthersWithTheNewList() {
+        cluster.nodesExcept(majority.subList(0, 1)).forEach(SimulatedNode::kill);
 
-for (SimulatedNode node : majority.subList(1, 3)) {
+        for (SimulatedNode node : majority.subList(1, 3)) {
             node.setSettings(new NodeSettings(
                     ClusterSettings.defaults(node.name(), SimulatedCluster.seats(majority)), EngineSettings.DEFAULT));
             node.start();
@@ -198,21 +201,23 @@ for (SimulatedNode node : majority.subList(1, 3)) {
     }
 
     @Test
-@KnownBug(journal = "a-node-that-missed-a-removal-awaits-the-seat", failsWith = "ready")
-void norDoesOneThatStartedWithTheOldListAndMissedTheRemoval() {
-use(SimulatedCluster.start(1, 5));
-SimulatedNode late = majority.getFirst();
-late.kill();
-cluster.isolate(List.of(late));
-late.start();
-assertThat(cluster.await(cluster.changeSeats(majority.getLast(), majority)).done()).isTrue();
-cluster.heal();
-cluster.runFor(10 * SECOND);
-assertThat(late.ready()).isTrue();
-restartOthersWithTheNewList();
-}
+    @KnownBug(journal = "a-node-that-missed-a-removal-awaits-the-seat", failsWith = "ready")
+    void norDoesOneThatStartedWithTheOldListAndMissedTheRemoval() {
+        use(SimulatedCluster.start(1, 5));
+        SimulatedNode late = majority.getFirst();
+        late.kill();
+        cluster.isolate(List.of(late));
+        late.start();
+        assertThat(cluster.await(cluster.changeSeats(majority.getLast(), majority))
+                        .done())
+                .isTrue();
+        cluster.heal();
+        cluster.runFor(10 * SECOND);
+        assertThat(late.ready()).isTrue();
+        restartOthersWithTheNewList();
+    }
 
-@Test
+    @Test
     void fiveOfNineThatRestartNeedNoCommand() {
         use(SimulatedCluster.start(1, 9));
         majority.forEach(SimulatedNode::kill);

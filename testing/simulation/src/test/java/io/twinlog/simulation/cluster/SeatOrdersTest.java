@@ -1,9 +1,9 @@
 package io.twinlog.simulation.cluster;
 
-import io.twinlog.bugs.KnownBug;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.cluster.AdminResult;
 import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.cluster.Seat;
@@ -162,41 +162,40 @@ class SeatOrdersTest {
     }
 
     @Test
-@KnownBug(journal = "an-unfinished-move-is-not-recorded", failsWith = "the recorded seats")
-void aMoveThatTheClusterWentOnWithIsRecorded() {
-ToyCluster all = ToyCluster.running(1, 3);
-ToyNode first = all.nodes.getFirst();
-all.nodes.subList(1, 3).forEach(ToyNode::kill);
-Seat moved = moveWithItsDisks(all, 1, ToyCluster.seats(all.nodes));
-all.nodes.get(1).start();
-replace(all, first, moved);
-all.order(done -> first.cluster.seatCommands().declareLost(List.of("n3"), done), first);
-all.awaitReady(all.nodes.subList(0, 2));
+    @KnownBug(journal = "an-unfinished-move-is-not-recorded", failsWith = "the recorded seats")
+    void aMoveThatTheClusterWentOnWithIsRecorded() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode first = all.nodes.getFirst();
+        all.nodes.subList(1, 3).forEach(ToyNode::kill);
+        Seat moved = moveWithItsDisks(all, 1, ToyCluster.seats(all.nodes));
+        all.nodes.get(1).start(); all.world.runFor(5 * SECOND); replace(all, first, moved); all.world.runFor(5 * SECOND);
+        all.order(done -> first.cluster.seatCommands().declareLost(List.of("n3"), done), first);
+        all.world.runFor(5 * SECOND); all.expectAgreement(all.nodes.subList(0, 2));
 
 first.restart();
-all.world.runFor(5 * SECOND);
+        all.world.runFor(5 * SECOND);
 
-assertThat(first.cluster.seats()).as("the recorded seats").contains(moved);
-}
+        assertThat(first.cluster.seats()).as("the recorded seats").contains(moved);
+    }
 
-@Test
-@KnownBug(journal = "a-restart-forgets-former-seats", failsWith = "known as a former seat")
-void aRemovalCanBeRepeatedAfterARestart() {
-ToyCluster all = ToyCluster.running(1, 1);
-ToyNode first = all.leader();
-all.addNode();
-assertThat(all.changeSeats(first, all.nodes).done()).isTrue();
-assertThat(all.changeSeats(first, List.of(first)).done()).isTrue();
-all.nodes.removeLast().kill();
-all.world.runFor(120 * SECOND);
+    @Test
+    @KnownBug(journal = "a-restart-forgets-former-seats", failsWith = "known as a former seat")
+    void aRemovalCanBeRepeatedAfterARestart() {
+        ToyCluster all = ToyCluster.running(1, 1);
+        ToyNode first = all.leader();
+        all.addNode();
+        assertThat(all.changeSeats(first, all.nodes).done()).isTrue();
+        assertThat(all.changeSeats(first, List.of(first)).done()).isTrue();
+        all.nodes.removeLast().kill();
+        all.world.runFor(120 * SECOND);
 
-first.restart();
-all.awaitReady(all.nodes);
+        first.restart();
+        all.awaitReady(all.nodes);
 
-assertThat(first.cluster.wasSeat("n2")).as("known as a former seat").isTrue();
-}
+        assertThat(first.cluster.wasSeat("n2")).as("known as a former seat").isTrue();
+    }
 
-/** The new node is not started. */
+    /** The new node is not started. */
     private static Seat moveWithItsDisks(ToyCluster all, int index, List<Seat> before) {
         String name = before.get(index).name();
         ToyNode moved = new ToyNode(all, "new-" + name);
