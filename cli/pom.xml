@@ -114,9 +114,9 @@
         <dependency>
           <groupId>io.twinlog</groupId>
           <artifactId>twinlog-artemis</artifactId>
+          <scope>test</scope>
           <version>${project.version}</version>
           <type>pom</type>
-          <scope>test</scope>
         </dependency>
       </dependencies>
     </profile>

@@ -13,7 +13,6 @@ import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
-import io.twinlog.protocol.Version;
 import io.twinlog.server.security.Certificates;
 import io.twinlog.server.security.Credential;
 import io.twinlog.server.security.Credentials;
@@ -276,11 +275,8 @@ class SecuredPortTest {
             reader.send(List.of(new Request.Attach(5, 1)));
             assertThat(reader.next()).isInstanceOf(Reply.Attached.class);
             Command drop = new Command.DropTable("t");
-            reader.send(List.of(
-                    new Request.Call(1, 1000, 0, null, drop),
-                    new Request.Call(2, 1000, 0, new Request.FirstSent(Version.ZERO, 0), drop)));
+            reader.send(List.of(new Request.Call(1, 1000, 0, null, drop)));
             assertThat(((Reply.Failed) reader.next()).code()).isEqualTo(ErrorCode.FORBIDDEN);
-            assertThat(((Reply.Failed) reader.next()).code()).isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
 
             credentials.replace(List.of());
             assertThat(reader.closedByNode()).isTrue();

@@ -168,11 +168,15 @@ class SeatOrdersTest {
         ToyNode first = all.nodes.getFirst();
         all.nodes.subList(1, 3).forEach(ToyNode::kill);
         Seat moved = moveWithItsDisks(all, 1, ToyCluster.seats(all.nodes));
-        all.nodes.get(1).start(); all.world.runFor(5 * SECOND); replace(all, first, moved); all.world.runFor(5 * SECOND);
+        all.nodes.get(1).start();
+        all.world.runFor(5 * SECOND);
+        replace(all, first, moved);
+        all.world.runFor(5 * SECOND);
         all.order(done -> first.cluster.seatCommands().declareLost(List.of("n3"), done), first);
-        all.world.runFor(5 * SECOND); all.expectAgreement(all.nodes.subList(0, 2));
+        all.world.runFor(5 * SECOND);
+        all.expectAgreement(all.nodes.subList(0, 2));
 
-first.restart();
+        first.restart();
         all.world.runFor(5 * SECOND);
 
         assertThat(first.cluster.seats()).as("the recorded seats").contains(moved);
