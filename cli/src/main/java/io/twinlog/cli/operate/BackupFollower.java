@@ -131,7 +131,10 @@ final class BackupFollower {
                 return false;
             }
             current = page.through().compareTo(until) >= 0;
-            writer.append(page, current ? askedMillis : 0);
+            // Each commit that arrives with a time that is already covered costs a new file, so leave room for those on
+            // their way.
+            boolean isQuiet = current && page.records().isEmpty();
+            writer.append(page, isQuiet ? Math.max(0, askedMillis - PERIOD.toMillis()) : 0);
             clockIsNew = page.expiryMillis() != 0 && clockEpoch != until.epoch();
         }
         copiesSinceCurrent = 0;

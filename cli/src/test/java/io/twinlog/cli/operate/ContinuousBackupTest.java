@@ -27,11 +27,13 @@ import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
+import io.twinlog.server.admin.Operator;
 import io.twinlog.server.backup.RestorePlan;
 import io.twinlog.server.backup.RestorePoint;
 import io.twinlog.server.storage.Folders;
 import io.twinlog.server.storage.RestoredTables;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -432,6 +434,28 @@ class ContinuousBackupTest {
                     Duration.ofNanos(System.nanoTime() - readAtNanos).toMillis();
             assertThat(db.tables().expiryTimeMillis(db.tables().schema().table("users")))
                     .isGreaterThan(before + passedMillis - 4500);
+        }
+    }
+
+    @Test
+    void aFollowerLeavesADamagedFileOfChangesBehind() throws IOException, InterruptedException {
+        try (LocalCluster cluster = LocalCluster.up(folder.resolve("live"), 1);
+                Twinlog db = connect(cluster)) {
+            follow(cluster);
+            awaitBackup(db.reads().version());
+            createTables(db);
+            awaitBackup(db.reads().version());
+            await(() -> new Operator(db).status().join().backupAgeSeconds().containsKey("continuous"));
+            Path last = Folders.list(backup()).stream()
+                    .filter(path -> path.toString().endsWith(".changes"))
+                    .toList()
+                    .getLast();
+            try (RandomAccessFile file = new RandomAccessFile(last.toFile(), "rw")) {
+                file.seek(256);
+                file.writeInt(-1);
+            }
+            await(() -> catchIOException(() -> RestorePlan.of(backup(), RestorePoint.LATEST)) == null);
+            assertThat(folder.resolve("follower.log")).content().contains("is damaged");
         }
     }
 }

@@ -100,6 +100,8 @@ public final class ChangeWriter implements AutoCloseable {
         ChangeFile before = last;
         ChangeFile same = goesOn ? before : null;
         Path path = ChangeFile.pathOf(folder, highestNumber + 1);
+        // The time of a fast clock is not handed on, or it would outlast its file.
+        long latestBefore = Math.min(before == null ? latestMillis : before.latestMillis(), System.currentTimeMillis());
         ChangeFile next = new ChangeFile(
                 path,
                 clusterId,
@@ -110,7 +112,7 @@ public final class ChangeWriter implements AutoCloseable {
                 same == null ? ChangeFile.justBefore(start) : same.throughMillis(),
                 same == null ? 0 : same.expiryMillis(),
                 false,
-                CommitTimes.noneAfter(before == null ? latestMillis : before.latestMillis()),
+                CommitTimes.noneAfter(latestBefore),
                 List.of());
         Path draft = Files.createTempFile(folder, path.getFileName() + ".", ".partial");
         write(draft, 0, next.encodeHeader());
@@ -140,6 +142,13 @@ public final class ChangeWriter implements AutoCloseable {
      */
     public void append(RedoPage page, long throughMillis) throws IOException {
         lock.renew();
+        ChangeFile before = Objects.requireNonNull(last);
+        // A commit that waited, or has the time of a slow clock. The header that stays behind shows that it came later.
+        boolean isLate = page.records().stream()
+                .anyMatch(record -> record.commit().position().timeMillis() <= before.throughMillis());
+        if (isLate) {
+            restartAt(before.end());
+        }
         ChangeFile file = Objects.requireNonNull(last);
         CommitTimes times = file.times();
         ByteSink out = new ByteSink();
@@ -155,7 +164,9 @@ public final class ChangeWriter implements AutoCloseable {
             growths.addFirst(new Growth(System.nanoTime(), file.length()));
         }
         long length = file.length() + out.size();
-        long millis = throughMillis != 0 ? throughMillis : Math.max(file.throughMillis(), ChangeFile.justBefore(end));
+        long millis = Math.max(
+                isLate ? 0 : file.throughMillis(),
+                Math.max(throughMillis, Math.min(ChangeFile.justBefore(end), System.currentTimeMillis())));
         long expiryMillis = throughMillis != 0 ? page.expiryMillis() : 0;
         ChangeFile grown = new ChangeFile(
                 file.path(),

@@ -12,16 +12,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Tells whether a folder can be restored to its end. Once it can, it is read again only if somebody else changes its files. */
+/** Tells whether a folder can be restored to its end. Once it can, it is read again if somebody else changes its files, and now and then for damage. */
 public final class FolderAudit {
     /** @param needsFullBackup false if a new one would not help, since a file must be taken out of the folder */
     public record Fault(String message, boolean needsFullBackup) {}
 
     private record Look(long bytes, FileTime written) {}
 
+    private static final long LEAST_REST_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** Reading takes a hundredth of the time. */
+    private static final int REST_PER_READING = 100;
+
     private final Path folder;
+    private long nextReadingNanos;
     private @Nullable Map<Path, Look> sound;
 
     public FolderAudit(Path folder) {
@@ -32,7 +38,14 @@ public final class FolderAudit {
     public Optional<Fault> run() throws IOException {
         while (true) {
             Map<Path, Look> files = look();
-            Optional<Fault> fault = sound != null && hasOnlyGrown(sound, files) ? Optional.empty() : tryRestore();
+            long startNanos = System.nanoTime();
+            if (sound != null && hasOnlyGrown(sound, files) && startNanos - nextReadingNanos < 0) {
+                sound = files;
+                return Optional.empty();
+            }
+            Optional<Fault> fault = tryRestore();
+            long endNanos = System.nanoTime();
+            nextReadingNanos = endNanos + Math.max(LEAST_REST_NANOS, REST_PER_READING * (endNanos - startNanos));
             sound = fault.isEmpty() ? files : null;
             if (fault.isEmpty() || hasOnlyGrown(files, look())) {
                 return fault;

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a second follower out of a folder in which others delete files. Its file also holds the folder's random id. */
@@ -21,6 +22,7 @@ final class FolderLock implements AutoCloseable {
     private final Path folder;
     private final Path path;
     private final long id;
+    private final long birth;
     private FileChannel channel;
     private @Nullable Object fileKey;
 
@@ -29,6 +31,9 @@ final class FolderLock implements AutoCloseable {
         path = folder.resolve(".lock");
         channel = lock(path, folder);
         fileKey = keyOf(path);
+        birth = Files.readAttributes(path, BasicFileAttributes.class)
+                .creationTime()
+                .to(TimeUnit.NANOSECONDS);
         ByteBuffer stored = ByteBuffer.allocate(Long.BYTES);
         id = channel.read(stored, 0) == Long.BYTES
                 ? stored.getLong(0)
@@ -59,8 +64,9 @@ final class FolderLock implements AutoCloseable {
         }
     }
 
+    /** A copy of the file has the same content, but no tool copies the time at which it was made. */
     long id() {
-        return id;
+        return id + birth;
     }
 
     /** Writes the file, so that a clean-up by age spares it. If it is gone all the same, this locks a new one or throws. */

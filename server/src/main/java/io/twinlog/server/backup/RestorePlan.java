@@ -104,7 +104,9 @@ public final class RestorePlan implements RestoreSource {
         for (int next = 1; next < files.size(); next++) {
             ChangeFile earlier = files.get(next - 1);
             ChangeFile later = files.get(next);
-            if (earlier.times().areKnown() && later.latestMillis() < earlier.latestMillis()) {
+            if (earlier.times().areKnown()
+                    && later.start().version().compareTo(earlier.end().version()) < 0
+                    && later.latestMillis() < earlier.latestMillis()) {
                 throw new IOException(
                         ("%s is newer than %s, so the numbers have begun again, as in a folder that was emptied."
                                         + " Move the older files of changes to another folder")

@@ -20,6 +20,8 @@ final class TimeSearch {
     private long latestBefore;
     private @Nullable Place first;
     private @Nullable Place again;
+    /** The last commit that seems early enough, if the clock had gone back before it and not yet caught up. */
+    private @Nullable Place backdated;
 
     private TimeSearch(long millis) {
         this.millis = millis;
@@ -46,6 +48,14 @@ final class TimeSearch {
                                                     + first.position().version(),
                                     again.position().version()));
         }
+        if (first != null && backdated != null) {
+            throw new IOException(
+                    "the cluster's clock went back, so the commits after version %s, up to %s, may be later than %s. Give a version"
+                            .formatted(
+                                    first.position().version(),
+                                    backdated.position().version(),
+                                    Instant.ofEpochMilli(millis)));
+        }
         return first;
     }
 
@@ -60,14 +70,15 @@ final class TimeSearch {
             if (!file.start().equals(file.end())) {
                 lookThrough(stretch, file);
             }
+            hasPassed |= file.throughMillis() >= millis;
         }
-        hasPassed |= stretch.last().throughMillis() > millis;
         previousEndMillis = stretch.last().end().timeMillis();
     }
 
     private void lookThrough(Stretch stretch, ChangeFile file) throws IOException {
         CommitTimes times = file.times();
-        if (times.latest() <= millis || times.earliest() > millis) {
+        boolean endsLatest = times.latest() == file.end().timeMillis();
+        if ((endsLatest && times.latest() <= millis) || times.earliest() > millis) {
             wentBack |= hasPassed && times.earliest() <= millis - SKEW_MILLIS;
             see(stretch, file.end());
             return;
@@ -77,7 +88,8 @@ final class TimeSearch {
                 see(stretch, record.commit().position());
             }
         } catch (IOException damage) {
-            boolean mayHaveThePoint = times.areKnown() || file.end().timeMillis() > millis;
+            boolean mayHaveThePoint =
+                    (times.areKnown() && times.latest() > millis) || file.end().timeMillis() > millis;
             if (!hasPassed && mayHaveThePoint) {
                 throw damage;
             }
@@ -92,7 +104,11 @@ final class TimeSearch {
             again = new Place(stretch, position);
             wentBack |= position.timeMillis() <= millis - SKEW_MILLIS;
         } else if (isDated(stretch, position)) {
-            first = new Place(stretch, position);
+            Place place = new Place(stretch, position);
+            boolean isBehind =
+                    first != null && position.timeMillis() <= first.position().timeMillis() - SKEW_MILLIS;
+            backdated = isBehind ? place : null;
+            first = isBehind ? first : place;
         }
     }
 

@@ -509,4 +509,60 @@ class RestorePlanTest {
         Files.write(files().getFirst(), Files.readAllBytes(ChangeFile.pathOf(emptied, 1)));
         assertRefused("the numbers have begun again", RestorePoint.LATEST, fullAfter(COMMITS, 0));
     }
+
+    @Test
+    void aCommitUnderASlowClockDoesNotPassForAnEarlierOne() throws IOException {
+        saveWithAClockOffBy(-50_000);
+        assertRefused("after version 1.30, up to 1.60, may be later", atSecond(105), fullAfter(0, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2400, 50_000})
+    void aTimeThatWasCoveredNeverGetsAnotherCommit(long millis) throws IOException {
+        begin(1);
+        IntStream.rangeClosed(1, 2).forEach(this::commit);
+        RestorePoint point = RestorePoint.parse(Instant.ofEpochMilli(millis).toString());
+        try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) {
+            for (int number = 1; number <= 2; number++) {
+                save(writer, number - 1, number);
+                ChangePosition head = positions.get(number);
+                writer.append(new RedoPage(false, head.version(), head, 0, List.of()), millis + number);
+                if (number == 1 || millis < 3000) {
+                    assertThat(restore(point, fullAfter(0, 0))).isEqualTo(commits(0, 1));
+                } else {
+                    assertRefused("Give a version", point, fullAfter(0, 0));
+                }
+            }
+        }
+    }
+
+    @Test
+    void aFastClockIsForgottenWithItsFile() throws IOException {
+        saveWithAClockOffBy(System.currentTimeMillis() + 365 * DAY_MILLIS);
+        startMillis = System.currentTimeMillis() + DAY_MILLIS;
+        IntStream.rangeClosed(10, 11).forEach(this::commit);
+        try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) {
+            save(writer, 9, 11);
+        }
+        for (Path file : files().subList(0, files().size() - 1)) {
+            Files.delete(file);
+        }
+        RestorePoint point =
+                RestorePoint.parse(Instant.ofEpochMilli(startMillis + 10_500).toString());
+        assertThat(restore(point, fullAfter(9, 0))).isEqualTo(commits(9, 10));
+    }
+
+    @Test
+    void aCopyOfTheLockUnderTheSamePathIsAnotherFollower() throws IOException, InterruptedException {
+        long original;
+        try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) {
+            original = writer.followerId();
+        }
+        // Files are dated by a coarse clock.
+        Thread.sleep(1100);
+        Files.copy(Files.move(folder.resolve(".lock"), folder.resolve("aside")), folder.resolve(".lock"));
+        try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) {
+            assertThat(writer.followerId()).isNotEqualTo(original);
+        }
+    }
 }
