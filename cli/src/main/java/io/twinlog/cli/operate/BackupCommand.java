@@ -239,32 +239,48 @@ public final class BackupCommand implements Callable<Integer> {
     private void copy(Twinlog node, String address, long index) throws IOException {
         state = address + " is checking its tables";
         position(node);
-        long total = begin(node, index);
+        try {
+            copyBy(node, index, BackupSource.BEGIN_AND_REDACT);
+        } catch (TwinlogException refusal) {
+            if (!refusal.detail().contains(BackupSource.CANNOT_WRITE)) {
+                throw refusal;
+            }
+            copyBy(node, index, BackupSource.BEGIN_ROWS);
+        }
+    }
+
+    private void copyBy(Twinlog node, long index, String action) throws IOException {
+        long total = begin(node, index, action);
         // The level is read after the checkpoint is made. It never falls, so it covers all that the checkpoint holds.
         int level =
                 awaitWhileAlive(node, new Operator(node).status()).features().level();
         long[] copied = {0};
         Queue<CompletableFuture<String>> asked = new ArrayDeque<>();
-        BackupFile.write(file, level, number -> {
+        BackupFile.Source parts = number -> {
             while (asked.size() < PARTS_IN_FLIGHT) {
                 asked.add(node.adminAsync(BackupSource.READ, Integer.toString(number + asked.size())));
             }
             String quoted = awaitWhileAlive(node, asked.remove());
             byte[] part = Base64.getDecoder().decode(quoted.substring(1, quoted.length() - 1));
             copied[0] += part.length;
-            state = "copied %,d of %,d MiB".formatted(copied[0] >> 20, total >> 20);
+            state = "copied %,d%s MiB".formatted(copied[0] >> 20, total == 0 ? "" : " of %,d".formatted(total >> 20));
             return part;
-        });
+        };
+        if (action.equals(BackupSource.BEGIN_ROWS)) {
+            BackupFile.writeFromRows(file, level, parts);
+        } else {
+            BackupFile.write(file, level, parts);
+        }
     }
 
     /** Returns the size of the node's checkpoint. A call that reaches its time limit is made again, and the node's work goes on. */
-    private static long begin(Twinlog node, long index) throws InterruptedIOException {
+    private static long begin(Twinlog node, long index, String action) throws InterruptedIOException {
         Duration limit = Duration.ofMillis(Limits.CALL_TIMEOUT_MS);
         while (true) {
             long askedAt = System.nanoTime();
             try {
-                return Long.parseLong(awaitWhileAlive(
-                        node, node.withTimeout(limit).adminAsync(BackupSource.BEGIN_AND_REDACT, Long.toString(index))));
+                return Long.parseLong(
+                        awaitWhileAlive(node, node.withTimeout(limit).adminAsync(action, Long.toString(index))));
             } catch (TwinlogException e) {
                 if (System.nanoTime() - askedAt < limit.toNanos()) {
                     throw e;

@@ -31,12 +31,17 @@ public final class RecoverCommand implements Callable<Integer> {
             description = "Your word that the old cluster will never run again. There is no way back.")
     boolean accepted;
 
+    @Option(
+            names = "--accept-disputed-rows",
+            description = "Go on even from tables that were found to differ from other seats'.")
+    boolean acceptsDisputed;
+
     @Mixin
     private EpochAboveOption epochAbove = new EpochAboveOption();
 
     @Override
     public Integer call() throws IOException {
-        Restore.fromSurvivor(data, epochAbove.value())
+        Restore.fromSurvivor(data, epochAbove.value(), acceptsDisputed)
                 .forEach(spec.commandLine().getOut()::println);
         spec.commandLine()
                 .getOut()

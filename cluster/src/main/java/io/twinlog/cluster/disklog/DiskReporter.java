@@ -165,4 +165,8 @@ public final class DiskReporter {
                 replica.healthy() ? trust.obstacle() : "this node's disk does not finish its reads or writes";
         };
     }
+
+    public boolean onlyWritesFail() {
+        return writeFailure.lasts() && replica.member() != null && trust.mayTakePart() && !replica.hasUnreadDamage();
+    }
 }

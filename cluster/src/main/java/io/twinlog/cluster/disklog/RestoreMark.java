@@ -3,6 +3,7 @@ package io.twinlog.cluster.disklog;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import java.util.Optional;
 
 /**
  * Tells a node that its folder is to start a new cluster. Written, with sync, to the log store of a stopped node.
@@ -55,5 +56,27 @@ public final class RestoreMark {
     /** Where a log store holds an entry. */
     public static byte[] entryKey(long index) {
         return LogKeys.entry(index);
+    }
+
+    /** Where a table store says that it was found to differ from a majority's. */
+    public static byte[] tablesVerdictKey() {
+        return DiskTables.CONDEMNED.clone();
+    }
+
+    /** Where a log store says so of this disk's tables, or of an earlier one's. */
+    public static byte[] logVerdictKey() {
+        return LogKeys.CONDEMNED.clone();
+    }
+
+    public static byte[] identityKey() {
+        return LogKeys.IDENTITY.clone();
+    }
+
+    /** Whether the value under {@link #logVerdictKey} is about the disk under {@link #identityKey}. */
+    public static boolean condemns(Optional<byte[]> verdict, Optional<byte[]> identity) {
+        return verdict.isPresent()
+                && identity.isPresent()
+                && new ByteSource(verdict.get()).readLong()
+                        == DiskIdentity.read(new ByteSource(identity.get())).diskId();
     }
 }

@@ -434,6 +434,11 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         }
     }
 
+    /** Whether this seat takes part in both logs, though its disk refuses writes. */
+    public boolean isReadyButForWrites() {
+        return participant instanceof SeatedNode node && node.members.led() && node.disk.reporter.onlyWritesFail();
+    }
+
     /** Between a node that has no cluster and any other, only what is needed to find one gets through. */
     private boolean admits(PeerCodec.Envelope envelope) {
         PeerMessage message = envelope.message();

@@ -97,6 +97,7 @@ public final class AdminActions implements AdminHandler {
                 : new BackupSource(
                         tables,
                         node.cluster()::status,
+                        node.cluster()::isReadyButForWrites,
                         node.integrity()::diskDoubt,
                         this::confirmDiskIndex,
                         () -> node.engine().memory().expiryClock().notedMillis());

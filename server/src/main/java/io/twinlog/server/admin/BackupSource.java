@@ -16,6 +16,7 @@ import java.util.Base64;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -35,6 +36,9 @@ public final class BackupSource implements AdminHandler {
     public static final String BEGIN = PREFIX + "begin";
     /** As {@link #BEGIN}, for a caller that takes dropped values out if the node lacks the room. */
     public static final String BEGIN_AND_REDACT = PREFIX + "begin-and-redact";
+    /** As {@link #BEGIN}, after a refusal with {@link #CANNOT_WRITE}. The caller makes the checkpoint itself, from the rows. */
+    public static final String BEGIN_ROWS = PREFIX + "begin-rows";
+
     /** Takes a part's number, and answers with the part as a string of base 64, empty past the end. */
     public static final String READ = PREFIX + "read";
 
@@ -42,10 +46,13 @@ public final class BackupSource implements AdminHandler {
     static final int MOST_UNREADY_LOOKS = 10;
 
     public static final String BEHIND = "has not caught up";
+    public static final String CANNOT_WRITE =
+            "cannot write a checkpoint, so only the command of release 0.7 or later can take a backup";
 
     private final RocksStore tables;
     private final Supplier<ClusterStatus> status;
     private final Supplier<String> doubt;
+    private final BooleanSupplier readyButForWrites;
     private final Consumer<LongConsumer> confirm;
     private final LongSupplier expiryMillis;
     private @Nullable Backup backup;
@@ -58,7 +65,7 @@ public final class BackupSource implements AdminHandler {
     private static final class Backup {
         final ClientConnection owner;
         final long index;
-        final boolean ownerRedacts;
+        final String action;
         final Set<Long> unanswered = new LinkedHashSet<>();
         Store.@Nullable Checkpoint checkpoint;
 
@@ -67,8 +74,8 @@ public final class BackupSource implements AdminHandler {
 
         int unreadyLooks;
 
-        Backup(ClientConnection owner, long index, boolean ownerRedacts) {
-            this.ownerRedacts = ownerRedacts;
+        Backup(ClientConnection owner, long index, String action) {
+            this.action = action;
             this.owner = owner;
             this.index = index;
         }
@@ -82,11 +89,13 @@ public final class BackupSource implements AdminHandler {
     BackupSource(
             RocksStore tables,
             Supplier<ClusterStatus> status,
+            BooleanSupplier readyButForWrites,
             Supplier<String> doubt,
             Consumer<LongConsumer> confirm,
             LongSupplier expiryMillis) {
         this.expiryMillis = expiryMillis;
         this.doubt = doubt;
+        this.readyButForWrites = readyButForWrites;
         this.confirm = confirm;
         this.tables = tables;
         this.status = status;
@@ -100,12 +109,8 @@ public final class BackupSource implements AdminHandler {
                 endIfStuck(connection);
                 tellPosition(connection, sequence);
             }
-            case BEGIN, BEGIN_AND_REDACT ->
-                begin(
-                        connection,
-                        sequence,
-                        argument.integer(0, Long.MAX_VALUE),
-                        admin.action().equals(BEGIN_AND_REDACT));
+            case BEGIN, BEGIN_AND_REDACT, BEGIN_ROWS ->
+                begin(connection, sequence, argument.integer(0, Long.MAX_VALUE), admin.action());
             case READ -> read(connection, sequence, (int) argument.integer(0, Integer.MAX_VALUE));
             default -> throw ErrorCode.BAD_REQUEST.failure("there is no action " + Failure.quote(admin.action()));
         }
@@ -131,9 +136,13 @@ public final class BackupSource implements AdminHandler {
 
     private long position() {
         ClusterStatus now = status.get();
-        return now.ready() && now.node().equals(now.disk().leader())
+        if (!now.node().equals(now.disk().leader())) {
+            return 0;
+        }
+        // Tables that take no writes may never get to the last committed entry.
+        return now.ready()
                 ? now.disk().commitIndex()
-                : 0;
+                : readyButForWrites.getAsBoolean() ? now.disk().appliedIndex() : 0;
     }
 
     /** A disk that hangs reports no fault, and never calls back. */
@@ -149,21 +158,35 @@ public final class BackupSource implements AdminHandler {
         }
     }
 
-    private void begin(ClientConnection connection, long sequence, long index, boolean redacts) {
+    private void begin(ClientConnection connection, long sequence, long index, String action) {
         if (backup != null && !backup.owner.equals(connection)) {
             throw ErrorCode.BAD_REQUEST.failure(status.get().node() + " is already serving a backup");
         }
-        if (backup != null && backup.index == index && backup.ownerRedacts == redacts) {
+        if (backup != null && backup.index == index && backup.action.equals(action)) {
             join(backup, sequence);
             return;
         }
         end("was asked to begin again");
-        Backup begun = new Backup(connection, index, redacts);
+        Backup begun = new Backup(connection, index, action);
         join(begun, sequence);
         backup = begun;
-        endWhenTheStoreFails();
-        if (inStore == null) {
-            verify(begun);
+        if (action.equals(BEGIN_ROWS)) {
+            freezeRows(begun);
+        } else if (readyButForWrites.getAsBoolean()) {
+            end(CANNOT_WRITE);
+        } else {
+            endWhenTheStoreFails();
+            if (inStore == null) {
+                verify(begun);
+            }
+        }
+    }
+
+    private void freezeRows(Backup begun) {
+        if (!readyButForWrites.getAsBoolean() || status.get().disk().appliedIndex() < begun.index) {
+            end(BEHIND);
+        } else if (!endIfInDoubt()) {
+            tables.rowsForBackup(expiryMillis.getAsLong(), rows -> lend(rows, begun));
         }
     }
 
@@ -197,12 +220,13 @@ public final class BackupSource implements AdminHandler {
     }
 
     private void checkpoint(Backup begun) {
-        tables.checkpointForBackup(begun.ownerRedacts, expiryMillis.getAsLong(), made -> lend(made, begun), why -> {
-            onStoreDone(begun);
-            if (begun.equals(backup)) {
-                end(why);
-            }
-        });
+        tables.checkpointForBackup(
+                begun.action.equals(BEGIN_AND_REDACT), expiryMillis.getAsLong(), made -> lend(made, begun), why -> {
+                    onStoreDone(begun);
+                    if (begun.equals(backup)) {
+                        end(why);
+                    }
+                });
     }
 
     /** A store that has failed never calls back, so its callers would wait for their whole timeout. */
@@ -247,8 +271,12 @@ public final class BackupSource implements AdminHandler {
             throw ErrorCode.BAD_REQUEST.failure("this connection has begun no backup, or the backup has ended");
         }
         begun.unanswered.add(sequence);
-        begun.checkpoint.read(
-                part, bytes -> answer(begun, sequence, '"' + Base64.getEncoder().encodeToString(bytes) + '"'));
+        begun.checkpoint.read(part, bytes -> {
+            if (bytes.length == 0 && begun.action.equals(BEGIN_ROWS) && begun.equals(backup)) {
+                end("has opened its tables anew");
+            }
+            answer(begun, sequence, '"' + Base64.getEncoder().encodeToString(bytes) + '"');
+        });
     }
 
     private void answer(Backup begun, long sequence, String json) {

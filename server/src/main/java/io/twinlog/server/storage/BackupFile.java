@@ -26,6 +26,7 @@ public final class BackupFile {
     /** An empty file in a checkpoint that may still hold dropped values. */
     static final String UNREDACTED = "UNREDACTED";
 
+    private static final long WORK_BYTES = 64 << 20;
     private static final int MAX_PART_BYTES = 2 * CheckpointPart.CONTENT_BYTES;
 
     /** Gives the parts by number, and then an empty one. */
@@ -54,11 +55,30 @@ public final class BackupFile {
 
     /** The file appears only once it is whole and durable, replaces none, and only its owner may read it. */
     public static void write(Path file, int level, Source source) throws IOException {
+        publish(file, draft -> {
+            if (writeParts(draft, level, source)) {
+                redact(draft, level, folder -> unpack(draft, folder));
+            }
+        });
+    }
+
+    /** The same, from the parts of a {@link RowStream}. */
+    public static void writeFromRows(Path file, int level, Source rows) throws IOException {
+        publish(file, draft -> redact(draft, level, folder -> RowStream.toCheckpoint(rows, folder)));
+    }
+
+    private interface DraftWriter {
+        void fill(Path draft) throws IOException;
+    }
+
+    private interface CheckpointMaker {
+        Path makeIn(StoreFolder folder) throws IOException;
+    }
+
+    private static void publish(Path file, DraftWriter writer) throws IOException {
         try (DraftFolder work = new DraftFolder(file)) {
             Path draft = work.draft();
-            if (writeParts(draft, level, source)) {
-                redact(draft, level);
-            }
+            writer.fill(draft);
             Folders.sync(draft);
             if (Folders.exists(file)) {
                 throw new IOException(file + " exists already");
@@ -84,16 +104,22 @@ public final class BackupFile {
         return unredacted;
     }
 
+    private static Path unpack(Path draft, StoreFolder folder) throws IOException {
+        CheckpointWriter files = new CheckpointWriter(folder.newScratch());
+        read(draft, files, _ -> {});
+        Path checkpoint = files.finish();
+        Files.write(draft, new byte[0]);
+        Files.delete(checkpoint.resolve(UNREDACTED));
+        return checkpoint;
+    }
+
     /** Does beside the draft what the node had no room for. */
-    private static void redact(Path draft, int level) throws IOException {
+    private static void redact(Path draft, int level, CheckpointMaker maker) throws IOException {
         Path work = Files.createTempDirectory(draft.resolveSibling(""), draft.getFileName() + ".");
         try {
-            StoreFolder folder = new StoreFolder(work, StoreKind.TABLES, 0);
-            CheckpointWriter files = new CheckpointWriter(folder.newScratch());
-            read(draft, files, _ -> {});
-            Path checkpoint = files.finish();
-            Files.write(draft, new byte[0]);
-            Files.delete(checkpoint.resolve(UNREDACTED));
+            StoreFolder folder = new StoreFolder(work, StoreKind.TABLES, WORK_BYTES);
+            folder.clean();
+            Path checkpoint = maker.makeIn(folder);
             writeParts(draft, level, new CheckpointReader(folder.withoutDroppedRows(checkpoint, Long.MAX_VALUE))::read);
         } finally {
             Folders.delete(work);

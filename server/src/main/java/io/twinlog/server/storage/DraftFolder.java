@@ -21,6 +21,7 @@ final class DraftFolder implements AutoCloseable {
 
     private final Path path;
     private final FileChannel lock;
+    private final Path draft;
 
     /** It first deletes those that dead processes have left there. */
     DraftFolder(Path beside) throws IOException {
@@ -34,7 +35,9 @@ final class DraftFolder implements AutoCloseable {
         Files.move(unnamed, path.resolve(LOCK));
         path.toFile().deleteOnExit();
         path.resolve(LOCK).toFile().deleteOnExit();
-        draft().toFile().deleteOnExit();
+        // Only its owner may read such a file.
+        draft = Files.createTempFile(path, "draft", "");
+        draft.toFile().deleteOnExit();
     }
 
     private static void deleteAbandoned(Path parent) {
@@ -59,7 +62,7 @@ final class DraftFolder implements AutoCloseable {
     }
 
     Path draft() {
-        return path.resolve("draft");
+        return draft;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.twinlog.server.storage;
 import io.twinlog.cluster.Provenance;
 import io.twinlog.cluster.disklog.RestoreMark;
 import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.WriteBatch;
 import io.twinlog.transactions.state.Disputes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,7 +72,7 @@ public final class Restore {
     }
 
     /** Returns notes for the operator, on any set-aside files that were used or could not be read. */
-    public static List<String> fromSurvivor(Path data, long epochAbove) throws IOException {
+    public static List<String> fromSurvivor(Path data, long epochAbove, boolean acceptsDisputed) throws IOException {
         for (StoreKind kind : StoreKind.values()) {
             if (!Folders.exists(data.resolve(kind.label()))) {
                 throw new IOException(data + " holds no node's data");
@@ -81,7 +82,16 @@ public final class Restore {
             if (folder.restoring()) {
                 throw new IOException("a restore into " + data + " did not finish: run that again");
             }
-            List<String> notes = Salvage.bringBackNewest(data, MEMORY_BYTES);
+            List<String> notes = Salvage.bringBackNewest(data, MEMORY_BYTES, acceptsDisputed);
+            if (acceptsDisputed) {
+                try (Database tables = open(data, StoreKind.TABLES)) {
+                    tables.write(
+                            List.of(new WriteBatch()
+                                    .delete(RestoreMark.tablesVerdictKey())
+                                    .delete(Disputes.KEY)),
+                            true);
+                }
+            }
             // The survivor's own identity holds its level.
             verifyAndMark(folder, FeatureLevel.LOWEST, epochAbove);
             return notes;

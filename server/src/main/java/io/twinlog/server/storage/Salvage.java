@@ -2,7 +2,9 @@ package io.twinlog.server.storage;
 
 import io.twinlog.cluster.disklog.RestoreMark;
 import io.twinlog.ports.WriteBatch;
+import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.StoredRow;
+import io.twinlog.transactions.state.Disputes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,7 +44,7 @@ final class Salvage implements AutoCloseable {
     }
 
     /** Makes the best pair current, and marks all other files as never to be deleted. Returns notes for the operator. */
-    static List<String> bringBackNewest(Path data, long memoryBytes) throws IOException {
+    static List<String> bringBackNewest(Path data, long memoryBytes, boolean acceptsDisputed) throws IOException {
         Salvage salvage = new Salvage(data, memoryBytes);
         Pair best;
         Path bestLog;
@@ -55,6 +57,9 @@ final class Salvage implements AutoCloseable {
                 salvage.noteGap(best);
             }
             salvage.checkNoLogIsPassedOver(best);
+            if (!acceptsDisputed) {
+                checkIsUndisputed(best);
+            }
             bestLog = best.logWhole() ? best.log().path() : salvage.copyReadableLog(best);
         }
         if (!best.tables().whole()) {
@@ -63,6 +68,26 @@ final class Salvage implements AutoCloseable {
         salvage.use(salvage.tables, best.tables().path());
         salvage.use(salvage.log, bestLog);
         return salvage.notes;
+    }
+
+    /** Alone, they would pass every comparison. */
+    private static void checkIsUndisputed(Pair pair) throws IOException {
+        RedoneRows tables = pair.tables().rows();
+        RedoneRows log = pair.log().rows();
+        boolean isOutvoted = tables.get(RestoreMark.tablesVerdictKey()).isPresent()
+                || RestoreMark.condemns(log.get(RestoreMark.logVerdictKey()), log.get(RestoreMark.identityKey()));
+        boolean isDisputed = tables.get(Disputes.KEY)
+                .filter(stored ->
+                        !Disputes.read(new ByteSource(stored)).onDisk().all().isEmpty())
+                .isPresent();
+        if (isOutvoted || isDisputed) {
+            throw new IOException(
+                    "%s %s, so some of its rows %s wrong. Nothing was changed. Use another disk, or add --accept-disputed-rows"
+                            .formatted(
+                                    pair.tables().path(),
+                                    isOutvoted ? "was outvoted by a majority" : "differed from another seat's tables",
+                                    isOutvoted ? "are" : "may be"));
+        }
     }
 
     private void noteGap(Pair pair) {

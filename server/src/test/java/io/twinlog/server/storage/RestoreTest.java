@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twinlog.bugs.KnownBug;
 import io.twinlog.cluster.disklog.RestoreMark;
 import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.Store;
 import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.Schema;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -207,6 +209,11 @@ class RestoreTest {
     }
 
     @Test
+    void onlyItsOwnerMayReadABackup() throws IOException {
+        assertThat(Files.getPosixFilePermissions(backup)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+
+    @Test
     void aPipeOrDeviceIsRefusedAsSuch() {
         assertThatThrownBy(() -> restore(Path.of("/dev/null"))).hasMessageContaining("is not a plain file");
     }
@@ -220,5 +227,33 @@ class RestoreTest {
         byte[] bytes = Files.readAllBytes(file);
         bytes[LINE_OF_THE_OLD_COMMAND.indexOf('5')] ^= 1;
         assertRestoresAt(FeatureLevel.RELEASE_0_5, Files.write(file, bytes));
+    }
+
+    @Test
+    void aStoreThatRefusesWritesGivesABackupThatHasThem() throws IOException {
+        Path file = folder.resolve("of-rows");
+        String large = "x".repeat(3 * CheckpointPart.CONTENT_BYTES);
+        try (DrivenStore full = new DrivenStore(folder.resolve("full"), StoreKind.TABLES)) {
+            full.put("row1", large, true);
+            full.put("row2", "unflushed", false);
+            full.put("row3", "deleted", false);
+            full.store.install().write(new byte[8], () -> {});
+            var _ = full.awaitFault();
+            full.store.write(
+                    new WriteBatch()
+                            .delete(DrivenStore.bytes("row3"))
+                            .put(DrivenStore.bytes("row4"), DrivenStore.bytes("refused")),
+                    false,
+                    () -> {});
+            assertThat(full.get("row4")).isEmpty();
+            Store.Checkpoint rows = full.await(done -> full.store.rowsForBackup(0, done));
+            BackupFile.writeFromRows(file, FeatureLevel.HIGHEST, number -> full.await(done -> rows.read(number, done)));
+        }
+        restore(file);
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
+            assertThat(List.of("row1", "row2", "row3", "row4"))
+                    .map(key -> tables.get(key).orElse(""))
+                    .containsExactly(large, "unflushed", "", "refused");
+        }
     }
 }

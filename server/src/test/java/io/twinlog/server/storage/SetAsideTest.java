@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.cluster.disklog.RestoreMark;
 import io.twinlog.ports.WriteBatch;
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.StoredRow;
+import io.twinlog.transactions.state.Disputes;
+import io.twinlog.transactions.state.TableRef;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +39,7 @@ class SetAsideTest {
         fill("second", 2, 3);
         setBothAside();
 
-        assertThat(Restore.fromSurvivor(data, 0)).hasSize(2);
+        assertThat(Restore.fromSurvivor(data, 0, false)).hasSize(2);
 
         try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES);
                 DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
@@ -69,7 +72,7 @@ class SetAsideTest {
         setBothAside();
         fill("second", 2, 12);
 
-        Restore.fromSurvivor(data, 0);
+        Restore.fromSurvivor(data, 0, false);
 
         try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
             assertThat(log.get("row")).contains("second");
@@ -89,7 +92,7 @@ class SetAsideTest {
             setBothAside();
         }
 
-        assertThat(Restore.fromSurvivor(data, 0)).anyMatch(note -> note.contains("is damaged"));
+        assertThat(Restore.fromSurvivor(data, 0, false)).anyMatch(note -> note.contains("is damaged"));
 
         assertHolds(5, 9);
     }
@@ -105,7 +108,7 @@ class SetAsideTest {
         new DrivenStore(data, StoreKind.LOG).close();
         spoil(StoreKind.LOG, ".blob", "#13");
 
-        assertThat(Restore.fromSurvivor(data, 0)).anyMatch(note -> note.contains("up to entry 12"));
+        assertThat(Restore.fromSurvivor(data, 0, false)).anyMatch(note -> note.contains("up to entry 12"));
 
         assertHolds(5, 12);
     }
@@ -124,7 +127,7 @@ class SetAsideTest {
             mark.advance(1000);
         }
 
-        Restore.fromSurvivor(data, 0);
+        Restore.fromSurvivor(data, 0, false);
 
         assertHolds(5, 9);
     }
@@ -134,7 +137,7 @@ class SetAsideTest {
         fill("first", 5, 4);
         replaceLog(5, 6, 7, 9);
 
-        assertThat(Restore.fromSurvivor(data, 0)).anyMatch(note -> note.contains("lacks entry 8"));
+        assertThat(Restore.fromSurvivor(data, 0, false)).anyMatch(note -> note.contains("lacks entry 8"));
 
         assertHolds(5, 7);
         try (Database kept = Database.openToRead(
@@ -149,7 +152,7 @@ class SetAsideTest {
         fill("first", 5, 4);
         replaceLog(8, 9);
 
-        assertThatThrownBy(() -> Restore.fromSurvivor(data, 0))
+        assertThatThrownBy(() -> Restore.fromSurvivor(data, 0, false))
                 .hasMessageContainingAll("lacks entry 6", "nothing was changed");
     }
 
@@ -169,9 +172,10 @@ class SetAsideTest {
         fill("first", 5, 9);
         Files.delete(current(StoreKind.LOG).resolve("CURRENT"));
 
-        assertThatThrownBy(() -> Restore.fromSurvivor(data, 0)).hasMessageContainingAll("cannot be read", "to entry 5");
+        assertThatThrownBy(() -> Restore.fromSurvivor(data, 0, false))
+                .hasMessageContainingAll("cannot be read", "to entry 5");
         Files.move(current(StoreKind.LOG), elsewhere.resolve("log"));
-        Restore.fromSurvivor(data, 0);
+        Restore.fromSurvivor(data, 0, false);
 
         assertHolds(5, 4);
     }
@@ -185,7 +189,7 @@ class SetAsideTest {
         new DrivenStore(data, StoreKind.LOG).close();
         spoil(StoreKind.LOG, ".blob", "identity");
 
-        assertThatThrownBy(() -> Restore.fromSurvivor(data, 0)).hasMessageContaining("cannot be read");
+        assertThatThrownBy(() -> Restore.fromSurvivor(data, 0, false)).hasMessageContaining("cannot be read");
     }
 
     @Test
@@ -195,7 +199,7 @@ class SetAsideTest {
         fill("second", 20, 21);
         spoil(StoreKind.TABLES, ".sst", "second");
 
-        Restore.fromSurvivor(data, 0);
+        Restore.fromSurvivor(data, 0, false);
 
         assertHolds(5, 9);
     }
@@ -229,7 +233,7 @@ class SetAsideTest {
     @Test
     void recoverRefusesAFolderWithNoData() throws IOException {
         setBothAside();
-        assertThatThrownBy(() -> Restore.fromSurvivor(data, 0)).hasMessageContaining("holds no data");
+        assertThatThrownBy(() -> Restore.fromSurvivor(data, 0, false)).hasMessageContaining("holds no data");
     }
 
     @Test
@@ -272,5 +276,26 @@ class SetAsideTest {
         return Folders.list(data.resolve("tables")).stream()
                 .map(path -> path.getFileName().toString())
                 .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void recoverUsesTablesThatMayBeWrongOnlyOnTheOperatorsWord(boolean outvoted) throws IOException {
+        fill("first", 5, 9);
+        Disputes disputes = new Disputes(List.of(new Disputes.Dispute(new TableRef(8, true), false, List.of("n2"))));
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
+            tables.write(
+                    outvoted
+                            ? new WriteBatch().put(RestoreMark.tablesVerdictKey(), new byte[Long.BYTES])
+                            : new WriteBatch()
+                                    .put(
+                                            Disputes.KEY,
+                                            disputes.write(new ByteSink()).toByteArray()),
+                    true);
+        }
+        setBothAside();
+        assertThatThrownBy(() -> Restore.fromSurvivor(data, 0, false)).hasMessageContaining("--accept-disputed-rows");
+        Restore.fromSurvivor(data, 0, true);
+        assertHolds(5, 9);
     }
 }
