@@ -31,6 +31,7 @@ final class RawSession implements Outlet {
     private final Deque<ByteBuffer> unread = new ArrayDeque<>();
     private boolean reading = true;
     private boolean deaf;
+    private boolean goesDeaf;
     private boolean closed;
     private long unsentBytes;
     private long sequence;
@@ -143,6 +144,10 @@ final class RawSession implements Outlet {
         unsentBytes = Math.max(0, unsentBytes - bytes);
     }
 
+    void goDeafAfterAnAnswer() {
+        goesDeaf = true;
+    }
+
     void hangUp() {
         task.deliver(session::onClosed);
     }
@@ -157,6 +162,8 @@ final class RawSession implements Outlet {
         for (ByteSource in = new ByteSource(bytes, offset, length); !deaf && in.hasRemaining(); ) {
             for (ByteSource frame = in.readSlice(in.readInt()); frame.hasRemaining(); ) {
                 replies.add(ReplyCodec.read(frame));
+                deaf |= goesDeaf
+                        && (replies.getLast() instanceof Reply.Done || replies.getLast() instanceof Reply.Failed);
             }
         }
     }
