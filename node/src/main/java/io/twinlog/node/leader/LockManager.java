@@ -37,6 +37,7 @@ public final class LockManager {
     private final IndexBuilder indexes;
     private final TimeKeeper time;
     private final Expirer expirer;
+    private final ReserveNotes reserveNotes;
 
     private final List<Supplier<Runnable>> tailReaders = new ArrayList<>();
 
@@ -64,6 +65,7 @@ public final class LockManager {
         indexes = new IndexBuilder(context, sequencer, ownCalls);
         time = new TimeKeeper(context, registration, clockAsker);
         expirer = new Expirer(context, time, sequencer, ownCalls);
+        reserveNotes = new ReserveNotes(context, sequencer, room.recordReserve());
     }
 
     public long registration() {
@@ -148,6 +150,7 @@ public final class LockManager {
         diskCommits.publish();
         long wait = Math.min(sessions.poll(nowNanos), tendsLeases() ? leases.poll(nowNanos) : Long.MAX_VALUE);
         indexes.poll(nowNanos);
+        reserveNotes.poll();
         wait = Math.min(wait, expirer.poll(nowNanos));
         wait = Math.min(wait, tendsLeases() ? leaseCalls.poll(nowNanos) : Long.MAX_VALUE);
         wait = Math.min(wait, proposeToDisk(nowNanos));

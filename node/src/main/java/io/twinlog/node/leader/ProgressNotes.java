@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * outlasts the time between failovers would never end.
  *
  * <p>The notes are rows of {@link TableRef#NOTES}. No transaction uses that table, so they are written without locks,
- * and even when the memory tables are full. There is at most one for each lease, client and index.
+ * and even when the memory tables are full. There is at most one for each lease, client and index, and a dozen for each credential.
  */
 final class ProgressNotes {
     /** The ordinal is part of each note's key. */
@@ -24,7 +24,8 @@ final class ProgressNotes {
         LEASE_SILENCE,
         SESSION_SILENCE,
         INDEX_BUILD,
-        ORPHAN_SILENCE
+        ORPHAN_SILENCE,
+        RECORD_RESERVE
     }
 
     private final Sequencer sequencer;

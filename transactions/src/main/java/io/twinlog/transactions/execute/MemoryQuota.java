@@ -51,6 +51,10 @@ public final class MemoryQuota {
         this.outcomeBytes = outcomeBytes;
     }
 
+    public RecordReserve recordReserve() {
+        return recordReserve;
+    }
+
     /** The field is written only if it changes, since workers read it for every commit. */
     public void limitTables(long bytes) {
         if (tableBytes != bytes) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
+import io.twinlog.client.Columns;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
@@ -21,6 +22,7 @@ import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.program.Expression;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -130,12 +132,35 @@ class MemoryLimitTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "caps-and-shares-leak", failsWith = "keys after a failover")
     void aFailoverGivesACallerNoMoreRoomForItsKeys() {
-        assertThat(keysThatFit("first")).isGreaterThan(100);
+        int first = keysThatFit("first");
+        assertThat(first).isGreaterThan(100);
         failOver();
 
         assertThat(keysThatFit("again")).as("keys after a failover").isLessThan(10);
+        cluster.runFor(Limits.REQUEST_KEY_TTL_MS * MILLISECOND * 6 / 5);
+        failOver();
+        assertThat(keysThatFit("later")).isGreaterThan(first - 10);
+    }
+
+    @Test
+    @KnownBug(journal = "caps-and-shares-leak", failsWith = "keys beside records that grew")
+    void recordsThatTheirCallerEnlargesKeepToItsShare() {
+        int keys = keysThatFit("k");
+        for (int number = 0; number < 2 * keys; number++) {
+            Columns longer = Columns.with("key", "k" + number % keys)
+                    .and(KeyedRequests.CALLER, Expression.Context.CALLER)
+                    .and("error", "e".repeat(60 + number / keys * 60));
+            await(db.runAsync(steps(steps ->
+                            steps.update(KeyedRequests.IN_MEMORY.name(), longer).quiet()))
+                    .handle((_, _) -> true));
+        }
+        Twinlog other = cluster.connect(options -> options.token("caller two"));
+        Prepared put = steps(steps -> steps.put(MEMORY, id("a")).quiet()).prepare();
+
+        boolean fits = await(
+                other.keyed("k", new byte[0]).runAsync(put, Arguments.none()).handle((_, error) -> error == null));
+        assertThat(fits).as("keys beside records that grew").isTrue();
     }
 
     private int keysThatFit(String prefix) {
