@@ -173,6 +173,19 @@ class HttpLimitsTest {
         return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8).substring(9);
     }
 
+    /** There may be 10,000 of them, and a large commit is delivered only while half of the pool is free. */
+    @Test
+    void idleWatchesTakeNoRoomFromAnswersAndChanges() throws IOException {
+        db.tables().create(memoryTable("quiet").key("id", INT64));
+        for (int i = 0; i < 20; i++) {
+            assertThat(statusOf(send(follower, ROOT, "GET /v1/watch?table=quiet", "")))
+                    .isEqualTo("200");
+        }
+
+        assertThat(Waiting.until(() -> metric(as(ROOT, follower), "http_held_bytes") == 0, Duration.ofSeconds(30)))
+                .isTrue();
+    }
+
     @Test
     void watchersThatStopReadingHoldUpNobody() throws IOException {
         db.tables().create(memoryTable("watched").key("id", INT64).column("text", STRING));

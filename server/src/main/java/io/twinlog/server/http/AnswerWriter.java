@@ -37,8 +37,6 @@ final class AnswerWriter {
     private static final Logger LOG = LoggerFactory.getLogger(AnswerWriter.class);
     /** Beside its piece: the JSON writer's buffers and the thread's stack. */
     private static final int WRITER_BYTES = 24 << 10;
-    /** A watch that has nothing to write: two virtual threads that wait. */
-    private static final int IDLE_WATCH_BYTES = 4 << 10;
 
     private static final Map<String, String> WATCH_HEADERS =
             Map.of("content-type", "application/x-ndjson", "cache-control", "no-store", "x-accel-buffering", "no");
@@ -145,7 +143,7 @@ final class AnswerWriter {
             sendHeadAlone(head);
             return;
         }
-        account.add(IDLE_WATCH_BYTES);
+
         Thread writer = Thread.startVirtualThread(() -> {
             try (source) {
                 writePieces(head, pieces -> {
@@ -154,7 +152,7 @@ final class AnswerWriter {
                     }
                 });
             } finally {
-                account.add(-IDLE_WATCH_BYTES);
+
                 var _ = channel.close();
             }
         });
