@@ -27,7 +27,9 @@ final class KeyedWork {
 
     private final Calls calls;
     private final RequestRecord record;
-    private final Function<Twinlog, CompletableFuture<String>> work;
+    /** It may hold a large request, so it is dropped once it can no longer begin. */
+    private volatile Function<Twinlog, CompletableFuture<String>> work;
+
     private final Asking asking;
     private final AtomicReference<Stage> stage = new AtomicReference<>(Stage.TAKING_THE_KEY);
 
@@ -56,7 +58,11 @@ final class KeyedWork {
         if (!answer.isDone()) {
             var unusedTimer = calls.after(asking.nanosLeft()).thenRun(() -> {
                 if (!answer.isDone()) {
-                    answer.completeExceptionally(tooLate(stage.getAndSet(Stage.GIVEN_UP)));
+                    Stage last = stage.getAndSet(Stage.GIVEN_UP);
+                    if (last != Stage.WORKING) {
+                        work = db -> givenUp();
+                    }
+                    answer.completeExceptionally(tooLate(last));
                 }
             });
         }
@@ -77,7 +83,8 @@ final class KeyedWork {
     }
 
     private CompletableFuture<String> take() {
-        return record.find(asking.patiently(), ON_DISK, Columns.NONE).thenCompose(this::goOn);
+        return record.find(asking.patiently().onlyWhile(() -> stage.get() != Stage.GIVEN_UP), ON_DISK, Columns.NONE)
+                .thenCompose(this::goOn);
     }
 
     /** @param found empty if this asking has taken the key */

@@ -36,7 +36,9 @@ public final class ProgramDecoder {
     }
 
     private List<Step> steps(int depth) {
-        return in.readList(unused -> step(depth));
+        List<Step> steps = in.readList(unused -> step(depth));
+        budget.endSteps(depth);
+        return steps;
     }
 
     private Step step(int depth) {
@@ -101,7 +103,7 @@ public final class ProgramDecoder {
             case Tags.COLUMN_OF -> new Expression.ColumnOf(in.readVarInt(), in.readString());
             case Tags.ROW_COLUMN -> new Expression.RowColumn(in.readString());
             case Tags.COUNT_OF -> new Expression.CountOf(new Condition.Found(in.readVarInt()));
-            case Tags.CONTEXT -> in.readEnum(Expression.Context.values());
+            case Tags.CONTEXT -> budget.note(in.readEnum(Expression.Context.values()));
             case Tags.SUM -> new Expression.Sum(expression(depth + 1), expression(depth + 1));
             case Tags.CONCAT -> new Expression.Concat(expression(depth + 1), expression(depth + 1));
             default -> throw new MalformedException("no expression has the tag " + tag);

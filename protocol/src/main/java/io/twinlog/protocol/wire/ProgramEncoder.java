@@ -62,6 +62,7 @@ public final class ProgramEncoder {
 
     private void steps(List<Step> steps, int depth) {
         out.writeList(steps, (step, unused) -> step(step, depth));
+        budget.endSteps(depth);
     }
 
     private void step(Step step, int depth) {
@@ -170,7 +171,7 @@ public final class ProgramEncoder {
             out.writeByte(Tags.COUNT_OF);
             number(count.rows().step(), "the number of a step");
         } else if (expression instanceof Expression.Context context) {
-            out.writeByte(Tags.CONTEXT).writeByte(context.ordinal());
+            out.writeByte(Tags.CONTEXT).writeByte(budget.note(context).ordinal());
         } else if (expression instanceof Expression.Sum sum) {
             pair(Tags.SUM, sum.left(), sum.right(), depth);
         } else {

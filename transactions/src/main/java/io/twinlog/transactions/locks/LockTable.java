@@ -34,7 +34,8 @@ public final class LockTable {
 
     private static final int MOST_SEARCHED = 10_000_000;
 
-    private static final int LONG_SEARCH = 100_000; private static final int MARKS = 1 << 14;
+    private static final int LONG_SEARCH = 100_000;
+    private static final int MARKS = 1 << 14;
     private static final int ANY_KEY = 1;
 
     /** A lock that a run needs. */
@@ -63,8 +64,8 @@ public final class LockTable {
 
     private int count;
 
-/** Null between calls. */
-private @Nullable LongSearch longSearch;
+    /** Null between calls. */
+    private @Nullable LongSearch longSearch;
 
     /** Whether any call waits for the locks of a disk commit. Other holders do not wait for a beat of either log. */
     public boolean isContended() {
@@ -115,10 +116,15 @@ private @Nullable LongSearch longSearch;
         stopWaiting(owner);
         owner.searched = 0;
         long patienceNanos = waited ? Long.MAX_VALUE : deadlineNanos - nowNanos;
-        LockOwner blocker; try {
-// Exclusive ones first, or all who wait to rewrite a row would be given it to read, and then wound each other.
-        blocker = acquire(owner, needs, true, patienceNanos);
-        blocker = blocker != null ? blocker : acquire(owner, needs, false, patienceNanos); } finally { longSearch = null; }
+        LockOwner blocker;
+        try {
+            // Exclusive ones first, or all who wait to rewrite a row would be given it to read, and then wound each
+            // other.
+            blocker = acquire(owner, needs, true, patienceNanos);
+            blocker = blocker != null ? blocker : acquire(owner, needs, false, patienceNanos);
+        } finally {
+            longSearch = null;
+        }
         if (!waited) {
             owner.joinedNanos = nowNanos;
         } else if (blocker == null) {
@@ -132,7 +138,10 @@ private @Nullable LongSearch longSearch;
         for (int i = 0; blocker == null && i < needs.size(); i++) {
             Need need = needs.get(i);
             if (need.exclusive == exclusive) {
-                checkSearch(owner.searched); if (longSearch == null && owner.searched > LONG_SEARCH) { longSearch = new LongSearch(owner); }
+                checkSearch(owner.searched);
+                if (longSearch == null && owner.searched > LONG_SEARCH) {
+                    longSearch = new LongSearch(owner);
+                }
                 blocker = acquire(owner, need.tableId, need.span, exclusive, patienceNanos);
             }
         }
@@ -151,7 +160,9 @@ private @Nullable LongSearch longSearch;
             if (amongOwn && holds(owner, owner.held, tableId, span, exclusive)) {
                 return null;
             }
-            owner.searched += longSearch != null ? longSearch.findAround(node, span, overlapping) : node.findAround(span, !amongOwn, owner, overlapping);
+            owner.searched += longSearch != null
+                    ? longSearch.findAround(node, span, overlapping)
+                    : node.findAround(span, !amongOwn, owner, overlapping);
             boolean held = !amongOwn && holds(owner, overlapping, tableId, span, exclusive);
             return held ? null : add(owner, tableId, span, exclusive, node, patienceNanos);
         } finally {

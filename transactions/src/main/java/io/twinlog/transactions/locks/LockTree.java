@@ -1,6 +1,5 @@
 package io.twinlog.transactions.locks;
 
-import java.util.function.Predicate;
 import io.twinlog.protocol.Keys;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -10,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -245,24 +245,47 @@ final class LockTree {
             @Nullable Lock first, Span span, boolean below, @Nullable LockOwner asker, List<Lock> found) {
         int looked = 0;
         for (Lock lock = first; lock != null; lock = lock.next) {
-looked += look(lock, span, below, asker, found); } return looked; }
+            looked += look(lock, span, below, asker, found);
+        }
+        return looked;
+    }
 
-/** Adds the lock if it is to be found, and returns what that counts for. */
-static int look(Lock lock, Span span, boolean below, @Nullable LockOwner asker, List<Lock> found) {
-boolean nested = span.isPrefix() && lock.span().isPrefix();
-boolean own = lock.owner().equals(asker);
-if (own ? !below && lock.span().isPrefix() : nested || lock.span().overlaps(span)) { found.add(lock); }
-int compared = nested || own ? 0 : Math.min(span.longestBound(), lock.span().longestBound());
-return 1 + compared / BYTES_PER_LOOK;
-}
+    /** Adds the lock if it is to be found, and returns what that counts for. */
+    static int look(Lock lock, Span span, boolean below, @Nullable LockOwner asker, List<Lock> found) {
+        boolean nested = span.isPrefix() && lock.span().isPrefix();
+        boolean own = lock.owner().equals(asker);
+        if (own ? !below && lock.span().isPrefix() : nested || lock.span().overlaps(span)) {
+            found.add(lock);
+        }
+        int compared =
+                nested || own ? 0 : Math.min(span.longestBound(), lock.span().longestBound());
+        return 1 + compared / BYTES_PER_LOOK;
+    }
 
-@Nullable LockTree parent() { return parent; }
+    @Nullable
+    LockTree parent() {
+        return parent;
+    }
 
-void collect(Predicate<Lock> wanted, List<Lock> found) { collect(firstExclusive, wanted, found); collect(firstShared, wanted, found); }
+    void collect(Predicate<Lock> wanted, List<Lock> found) {
+        collect(firstExclusive, wanted, found);
+        collect(firstShared, wanted, found);
+    }
 
-private static void collect(@Nullable Lock first, Predicate<Lock> wanted, List<Lock> found) {
-for (Lock lock = first; lock != null; lock = lock.next) { if (wanted.test(lock)) { found.add(lock); } } }
+    private static void collect(@Nullable Lock first, Predicate<Lock> wanted, List<Lock> found) {
+        for (Lock lock = first; lock != null; lock = lock.next) {
+            if (wanted.test(lock)) {
+                found.add(lock);
+            }
+        }
+    }
 
-void collectBelow(Predicate<Lock> wanted, List<Lock> found) {
-if (children != null) { for (LockTree child : children.values()) { child.collect(wanted, found); child.collectBelow(wanted, found); } } }
+    void collectBelow(Predicate<Lock> wanted, List<Lock> found) {
+        if (children != null) {
+            for (LockTree child : children.values()) {
+                child.collect(wanted, found);
+                child.collectBelow(wanted, found);
+            }
+        }
+    }
 }

@@ -20,14 +20,14 @@ final class LongSearch {
 
     /** Like {@link LockTree#findAround}. */
     int findAround(LockTree node, Span span, List<Lock> found) {
-        int looked = node.childCount() == 0 ? 0 : findAmong(below.computeIfAbsent(node, this::ofOthersBelow), span, found);
+        int looked =
+                node.childCount() == 0 ? 0 : findAmong(below.computeIfAbsent(node, this::ofOthersBelow), span, found);
         for (LockTree above = node; above != null; above = above.parent()) {
             looked += findAmong(at.computeIfAbsent(above, this::allButOwnRanges), span, found);
         }
         if (span.isPrefix()) {
             // The asker may get that lock now, and later searches must find it.
             at.remove(node);
-            
         }
         return looked;
     }

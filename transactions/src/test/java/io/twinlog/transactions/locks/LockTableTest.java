@@ -91,38 +91,49 @@ class LockTableTest {
                 .hasMessageContaining("too many locks are held");
     }
 
-    private static byte[] keyOf(long number) { return Keys.encode(List.of(Value.of(number))); }
+    private static byte[] keyOf(long number) {
+        return Keys.encode(List.of(Value.of(number)));
+    }
 
-private static List<LockTable.Need> rows(int from, int to) {
-return IntStream.range(from, to).mapToObj(i -> new LockTable.Need(TABLE, Span.prefix(keyOf(i)), true)).toList(); }
+    private static List<LockTable.Need> rows(int from, int to) {
+        return IntStream.range(from, to)
+                .mapToObj(i -> new LockTable.Need(TABLE, Span.prefix(keyOf(i)), true))
+                .toList();
+    }
 
-/** The last of them alone covers the row 30,999. */
-private static List<LockTable.Need> overlappingRanges() {
-return IntStream.rangeClosed(1, 1000).mapToObj(i -> new LockTable.Need(TABLE, Span.range(keyOf(i), keyOf(30_000 + i)), false)).toList(); }
+    /** The last of them alone covers the row 30,999. */
+    private static List<LockTable.Need> overlappingRanges() {
+        return IntStream.rangeClosed(1, 1000)
+                .mapToObj(i -> new LockTable.Need(TABLE, Span.range(keyOf(i), keyOf(30_000 + i)), false))
+                .toList();
+    }
 
-@Test void anOwnersOwnLocksNeverGetItRefused() {
-LockOwner owner = owner(1);
-for (List<LockTable.Need> needs : List.of(rows(0, 25_000), overlappingRanges(), rows(0, 50_000))) {
-assertThat(locks.acquire(owner, needs, 0, Long.MAX_VALUE)).isNull();
-assertThat(owner.searched()).isLessThan(300_000);
-}
-assertThat(locks.count()).isEqualTo(51_000);
-}
+    @Test
+    void anOwnersOwnLocksNeverGetItRefused() {
+        LockOwner owner = owner(1);
+        for (List<LockTable.Need> needs : List.of(rows(0, 25_000), overlappingRanges(), rows(0, 50_000))) {
+            assertThat(locks.acquire(owner, needs, 0, Long.MAX_VALUE)).isNull();
+            assertThat(owner.searched()).isLessThan(300_000);
+        }
+        assertThat(locks.count()).isEqualTo(51_000);
+    }
 
-@Test void aLongSearchFindsTheLocksOfOthers() {
-LockOwner old = owner(1);
-LockOwner asker = owner(2);
-acquire(locks, old, TABLE, Span.prefix(keyOf(30_999)), true);
-acquire(locks, old, TABLE, Span.range(keyOf(49_000), keyOf(49_005)), false);
-acquire(locks, owner(3), TABLE, Span.prefix(keyOf(30_500)), true);
-assertThat(locks.acquire(asker, rows(0, 25_000), 0, Long.MAX_VALUE)).isNull();
+    @Test
+    void aLongSearchFindsTheLocksOfOthers() {
+        LockOwner old = owner(1);
+        LockOwner asker = owner(2);
+        acquire(locks, old, TABLE, Span.prefix(keyOf(30_999)), true);
+        acquire(locks, old, TABLE, Span.range(keyOf(49_000), keyOf(49_005)), false);
+        acquire(locks, owner(3), TABLE, Span.prefix(keyOf(30_500)), true);
+        assertThat(locks.acquire(asker, rows(0, 25_000), 0, Long.MAX_VALUE)).isNull();
 
-assertThat(locks.acquire(asker, overlappingRanges(), 0, Long.MAX_VALUE)).isSameAs(old);
-assertThat(locks.acquire(asker, rows(40_000, 50_000), 0, Long.MAX_VALUE)).isSameAs(old);
-assertThat(wounded).containsExactly(3L);
-}
+        assertThat(locks.acquire(asker, overlappingRanges(), 0, Long.MAX_VALUE)).isSameAs(old);
+        assertThat(locks.acquire(asker, rows(40_000, 50_000), 0, Long.MAX_VALUE))
+                .isSameAs(old);
+        assertThat(wounded).containsExactly(3L);
+    }
 
-@Test
+    @Test
     void nothingWoundsACommit() {
         LockOwner young = owner(2);
         acquire(locks, young, TABLE, prefix(1, 1), true);
