@@ -150,7 +150,7 @@ record Permissions(ActiveMQServer server) {
                         || (allowed != null && allowed.contains(TopicFilter.of(topicOf(address)))));
     }
 
-    private boolean mayUse(Rights rights, SimpleString address) {
+    boolean mayUse(Rights rights, SimpleString address) {
         return includes(rights.publish(), address) || includes(rights.subscribe(), address);
     }
 

@@ -5,8 +5,10 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ActiveMQNonExistentQueueException;
+import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.core.filter.impl.FilterImpl;
@@ -49,7 +51,8 @@ record QueueCopies(ActiveMQServer server, QueueTraffic traffic) {
                 && Objects.equals(queue.getFilter(), FilterImpl.createFilter(definition.getFilterString()));
     }
 
-    void make(QueueConfiguration given) throws Exception {
+    /** @param mayReplace is asked about a queue that has the name on another address */
+    void make(QueueConfiguration given, Predicate<Queue> mayReplace) throws Exception {
         // A definition leaves this default out, and an update would then keep the old value.
         QueueConfiguration definition =
                 QueueConfiguration.of(given).setEnabled(!Boolean.FALSE.equals(given.isEnabled()));
@@ -61,6 +64,9 @@ record QueueCopies(ActiveMQServer server, QueueTraffic traffic) {
             return;
         }
         if (!queue.getAddress().equals(definition.getAddress())) {
+            if (!mayReplace.test(queue)) {
+                throw new ActiveMQSecurityException("a queue that its declarer may not delete has its name");
+            }
             traffic.whileUnused(queue, () -> replace(definition));
         } else if (!lasts(queue)
                 || differ(queue, definition, QueueConfiguration::isLastValue)

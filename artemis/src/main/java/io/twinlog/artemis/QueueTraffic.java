@@ -23,6 +23,7 @@ import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.core.io.IOCallback;
 import org.apache.activemq.artemis.core.paging.cursor.PageSubscription;
+import org.apache.activemq.artemis.core.postoffice.DuplicateIDCache;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.MessageReference;
 import org.apache.activemq.artemis.core.server.Queue;
@@ -89,8 +90,25 @@ final class QueueTraffic {
             }
         } catch (ActiveMQException refusal) {
             afterRoute(message, route);
-            Optional.ofNullable(route.getTransaction()).ifPresent(open -> open.markAsRollbackOnly(refusal));
+            Optional.ofNullable(route.getTransaction()).ifPresent(open -> fail(open, refusal));
             throw refusal;
+        }
+    }
+
+    /**
+     * A lone send with a duplicate ID gets a transaction of Artemis's own, and the ID is in the cache until that rolls back.
+     * Artemis does not end it after a plugin's refusal.
+     */
+    private static void fail(Transaction transaction, ActiveMQException refusal) {
+        transaction.markAsRollbackOnly(refusal);
+        if (transaction.getAllOperations().stream()
+                .anyMatch(operation -> DuplicateIDCache.class.isAssignableFrom(
+                        operation.getClass().getNestHost()))) {
+            try {
+                transaction.rollback();
+            } catch (Exception failure) {
+                refusal.addSuppressed(failure);
+            }
         }
     }
 

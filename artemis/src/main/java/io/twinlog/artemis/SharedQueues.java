@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ActiveMQIllegalStateException;
@@ -41,6 +42,7 @@ import org.apache.activemq.artemis.core.server.ServerConsumer;
 import org.apache.activemq.artemis.core.server.ServerSession;
 import org.apache.activemq.artemis.core.server.management.Notification;
 import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
+import org.apache.activemq.artemis.utils.CompositeAddress;
 import org.jspecify.annotations.Nullable;
 
 /** Shares the definitions of a broker's queues with other brokers, and gives each exclusive queue to one connection among them. */
@@ -52,6 +54,7 @@ final class SharedQueues implements AutoCloseable {
 
     private final ActiveMQServer server;
     private final QueueCopies copies;
+    private final Declarers declarers;
     private final Rights.Topics topics;
     private final Permissions addresses;
     private final Queues queues;
@@ -62,6 +65,9 @@ final class SharedQueues implements AutoCloseable {
 
     /** The shared definition that each of this broker's queues is known to stand for. */
     private final JournalMap shared;
+
+    /** The IDs of the queues that stood for a definition which has since been deleted. */
+    private final JournalMap outlived;
 
     /** The definitions of subscriptions that got a consumer while Twinlog could not be asked whether they had ended. */
     private final JournalMap resumed;
@@ -87,13 +93,16 @@ final class SharedQueues implements AutoCloseable {
         this.traffic = new QueueTraffic(server, this::covers);
         this.returning = new ReturningOwners(server);
         this.copies = new QueueCopies(server, traffic);
+        this.declarers = new Declarers(server, broker.logins());
         this.shared = new JournalMap(server, "twinlog.queues.shared");
+        this.outlived = new JournalMap(server, "twinlog.queues.outlived");
         this.resumed = new JournalMap(server, "twinlog.queues.resumed");
     }
 
     void onActive() {
         if (!started.getAndSet(true)) {
             shared.load();
+            outlived.load();
             resumed.load();
             traffic.notePreparedTransactions();
             server.getManagementService().addNotificationListener(this::onNotification);
@@ -155,10 +164,14 @@ final class SharedQueues implements AutoCloseable {
         String name = queue.getName().toString();
         boolean isDeclared = !queue.isAutoCreated() && !queue.isConfigurationManaged();
         String definition = isDeclared && queue.isDurable() && !queue.isTemporary() ? definitionOf(queue) : null;
-        if (isDeclared && queue.isExclusive() && session != null) {
+        if (definition != null
+                && (CompositeAddress.isFullyQualified(name) || CompositeAddress.isFullyQualified(queue.getAddress()))) {
+            // Other brokers would take its first part for the address.
+            throw new ActiveMQSecurityException("a shared queue cannot have :: in its name");
+        } else if (isDeclared && queue.isExclusive() && session != null) {
             own(name, definition, session);
         } else if (definition != null) {
-            await(() -> queues.declare(name, definition));
+            await(() -> queues.declare(name, definition, userOf(session)));
         }
         if (definition != null) {
             shared.put(name, definition);
@@ -178,19 +191,26 @@ final class SharedQueues implements AutoCloseable {
     void onNewConsumer(ServerConsumer consumer) throws ActiveMQException {
         Queue queue = consumer.getQueue();
         traffic.requireOpen(queue);
+        ServerSession session = server.getSessionByID(consumer.getSessionID());
         if (consumer.isBrowseOnly()
+                || session == null
                 || !isSubscription(queue)
                 || !isDeclared(queue)
-                || isMqtt(server.getSessionByID(consumer.getSessionID()))) {
+                || isMqtt(session)) {
             return;
         }
         String name = queue.getName().toString();
         String own = definitionOf(queue.getQueueConfiguration());
         try {
-            if (isOutdated(queue, twinlog.await(() -> queues.read(name)))) {
-                twinlog.await(() -> queues.redeclare(name, own).thenApply(done -> true));
+            Optional<Queues.Entry> entry = twinlog.await(() -> queues.read(name));
+            String other = Objects.requireNonNullElse(definitionIn(entry), own);
+            if (isOutdated(queue, entry) && (isOn(queue.getAddress(), other) || mayOverrule(session, queue, other))) {
+                twinlog.await(() ->
+                        queues.redeclare(name, other, own, userOf(session)).thenApply(done -> true));
                 shared.put(name, own);
             }
+        } catch (Denied overtaken) {
+            throw new ActiveMQQueueExistsException(overtaken.getMessage());
         } catch (TimeoutException outage) {
             if (toReplace.contains(name)) {
                 throw new ActiveMQIllegalStateException(outage.getMessage());
@@ -201,6 +221,20 @@ final class SharedQueues implements AutoCloseable {
         traffic.noteSubscriber(queue);
     }
 
+    /** Whether the session may delete the other queue. If not, it is refused a queue that has been deleted. */
+    private boolean mayOverrule(ServerSession session, Queue own, String other) throws ActiveMQException {
+        try {
+            server.getSecurityStore().check(addressIn(other), own.getName(), CheckType.DELETE_DURABLE_QUEUE, session);
+            return true;
+        } catch (Exception refusal) {
+            if (isCopy(own)) {
+                throw new ActiveMQSecurityException(
+                        "the queue " + own.getName() + " was deleted, and another user's has its name");
+            }
+            return false;
+        }
+    }
+
     /** @param session null if no client asks for it */
     void beforeDestroy(Queue queue, @Nullable SecurityAuth session) throws ActiveMQException {
         if (session != null) {
@@ -208,7 +242,7 @@ final class SharedQueues implements AutoCloseable {
         }
         String name = queue.getName().toString();
         if (!isReconciling() && (isMqtt(session) ? shared.get(name) != null : isShared(queue))) {
-            delete(name);
+            delete(name, queue.getAddress());
         }
         Optional.ofNullable(owned.get(name)).ifPresent(Ownership::end);
     }
@@ -231,12 +265,16 @@ final class SharedQueues implements AutoCloseable {
     void afterRemove(SimpleString address) throws ActiveMQException {
         for (String name : Objects.requireNonNullElse(leaving.remove(address), List.<String>of())) {
             Optional.ofNullable(owned.get(name)).ifPresent(Ownership::end);
-            delete(name);
+            delete(name, address);
         }
     }
 
-    private void delete(String name) throws ActiveMQException {
-        await(() -> queues.delete(name));
+    /** The name may have passed to a queue on another address, of which this broker has yet to hear. */
+    private void delete(String name, SimpleString address) throws ActiveMQException {
+        String definition = definitionIn(await(() -> queues.read(name)));
+        if (definition == null || isOn(address, definition)) {
+            await(() -> queues.delete(name, definition, address.toString()));
+        }
         resumed.remove(name);
         shared.remove(name);
     }
@@ -256,16 +294,20 @@ final class SharedQueues implements AutoCloseable {
         Ownership mine = new Ownership(queue, connection);
         Ownership earlier = owned.putIfAbsent(queue, mine);
         if (earlier == null) {
-            mine.take(
-                    definition,
-                    session instanceof ServerSession known ? known.getValidatedUser() : session.getUsername());
+            mine.take(definition, userOf(session));
         } else if (!earlier.connection.equals(connection)) {
             throw new ActiveMQSecurityException(Queues.IN_USE);
         } else if (definition != null) {
-            await(() -> earlier.taken.thenCompose(held -> queues.declare(queue, definition)));
+            await(() -> earlier.taken.thenCompose(held -> queues.declare(queue, definition, userOf(session))));
         } else if (!earlier.taken.isDone() || earlier.taken.isCompletedExceptionally()) {
             await(() -> earlier.taken);
         }
+    }
+
+    private static @Nullable String userOf(@Nullable SecurityAuth session) {
+        return session instanceof ServerSession known
+                ? known.getValidatedUser()
+                : session == null ? null : session.getUsername();
     }
 
     private <T> T await(Supplier<CompletableFuture<? extends T>> call) throws ActiveMQException {
@@ -292,20 +334,28 @@ final class SharedQueues implements AutoCloseable {
         if (wanted != null) {
             // Another definition may be later than the subscriber, and have subscribers of its own.
             if (before != null && entry.isPresent() && definition == null) {
-                queues.declare(name, wanted).join();
+                queues.declare(name, wanted, Declarers.UNKNOWN).join();
                 definition = wanted;
             }
             resumed.remove(name);
         }
         boolean differs = before != null && !standsFor(before, definition);
-        if (differs && definition != null) {
+        if (before != null && !Objects.equals(definition, shared.get(name)) && isCopy(before)) {
+            outlived.put(name, before.getID().toString());
+        }
+        String declarer = entry.map(Queues.Entry::user).orElse(null);
+        Predicate<Queue> mayReplace = queue -> isCopy(queue) || declarers.mayDelete(declarer, queue);
+        if (before != null
+                && differs
+                && definition != null
+                && (isOn(before.getAddress(), definition) || mayReplace.test(before))) {
             toReplace.add(name);
         } else {
             toReplace.remove(name);
         }
         if (definition == null) {
             shared.remove(name);
-            if (entry.isPresent() && before != null && isDeclared(before)) {
+            if (entry.isPresent() && before != null && isDeclared(before) && isEndedBy(entry.get(), before)) {
                 copies.destroy(before);
             }
         } else if (before == null || differs || !definition.equals(shared.get(name))) {
@@ -314,11 +364,33 @@ final class SharedQueues implements AutoCloseable {
             if (before != null && differs && isOfMqtt(before)) {
                 throw new IllegalStateException("an MQTT subscription has its name");
             } else if (covers(queue.getAddress())) {
-                copies.make(queue);
+                copies.make(queue, mayReplace);
                 toReplace.remove(name);
                 shared.put(name, definition);
             }
         }
+        outlived.remove(name);
+    }
+
+    private boolean isEndedBy(Queues.Entry deletion, Queue queue) {
+        String address = deletion.deletedFrom();
+        return address == null || address.equals(queue.getAddress().toString()) || isCopy(queue);
+    }
+
+    /** Whether it stands or stood for a shared definition, which only a user with the right to it can have deleted. */
+    private boolean isCopy(Queue queue) {
+        String name = queue.getName().toString();
+        String definition = shared.get(name);
+        return (definition != null && isOn(queue.getAddress(), definition))
+                || queue.getID().toString().equals(outlived.get(name));
+    }
+
+    private static boolean isOn(SimpleString address, String definition) {
+        return address.equals(addressIn(definition));
+    }
+
+    private static SimpleString addressIn(String definition) {
+        return QueueConfiguration.fromJSON(definition).getAddress();
     }
 
     private static @Nullable String definitionIn(Optional<Queues.Entry> entry) {

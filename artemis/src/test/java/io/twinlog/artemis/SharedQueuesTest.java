@@ -15,7 +15,9 @@ import io.twinlog.artemis.Fleet.Commits;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
@@ -25,6 +27,8 @@ import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ActiveMQNotConnectedException;
+import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.api.core.Message;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
@@ -34,8 +38,12 @@ import org.apache.activemq.artemis.api.core.client.ClientSession;
 import org.apache.activemq.artemis.core.client.impl.ClientSessionFactoryImpl;
 import org.apache.activemq.artemis.core.client.impl.ClientSessionInternal;
 import org.apache.activemq.artemis.core.remoting.impl.netty.NettyConnection;
+import org.apache.activemq.artemis.core.security.Role;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.server.ServerSession;
+import org.apache.activemq.artemis.core.server.plugin.ActiveMQServerMessagePlugin;
+import org.apache.activemq.artemis.core.transaction.Transaction;
 import org.apache.activemq.artemis.core.transaction.impl.XidImpl;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -368,6 +376,128 @@ class SharedQueuesTest {
         for (Artemis broker : pair) {
             broker.server().stop();
         }
+    }
+
+    @Test
+    void onlyAUserThatMayDeleteAQueueReplacesIt() throws Exception {
+        fleet.addUser("confined", "jobs/confined");
+        fleet.addUser("roleless", "#");
+        west.server()
+                .getSecurityRepository()
+                .addMatch(
+                        "jobs.roleless",
+                        Set.of(new Role(
+                                "devices", true, true, true, false, true, false, false, true, true, false, false,
+                                false)));
+        Map<String, String> declarers =
+                Map.of("jobs.pay", "confined", "jobs.roleless", "roleless", "jobs.due", "office");
+        for (String name : declarers.keySet()) {
+            west.server().createQueue(anycast(name).setAutoCreated(true).setAutoDelete(false));
+            ClientSession declarer = fleet.session(east, declarers.get(name));
+            patiently(() -> Fleet.declare(declarer, anycast(name).setAddress("jobs.confined")));
+        }
+        awaitWest();
+
+        assertThat(addressOn(west, "jobs.pay")).isEqualTo("jobs.pay");
+        assertThat(addressOn(west, "jobs.roleless")).isEqualTo("jobs.roleless");
+        awaitOnWest("jobs.due", queue -> queue.getAddress().toString().equals("jobs.confined"));
+    }
+
+    @Test
+    void aDeletionLeavesAnUnsharedQueueOnAnotherAddress() throws Exception {
+        // It is like one from before the setting.
+        west.server().createQueue(anycast("jobs.early").setConfigurationManaged(true));
+        west.server().updateQueue(anycast("jobs.early").setConfigurationManaged(false));
+        west.server().stop();
+        fleet.addUser("deleter", "jobs/deleter");
+        ClientSession deleter = fleet.session(east, "deleter");
+        patiently(() -> Fleet.declare(deleter, anycast("jobs.early").setAddress("jobs.deleter")));
+        delete(deleter, "jobs.early");
+
+        west.server().start();
+        awaitWest();
+
+        assertThat(west.server().locateQueue("jobs.early")).isNotNull();
+    }
+
+    @Test
+    void theSubscriberOfAnOldCopyOverrulesNoOtherUser() throws Exception {
+        fleet.addUser("former", "jobs/former");
+        fleet.addUser("next", "jobs/next");
+        share(QueueConfiguration.of("app.passed").setAddress("jobs.former"));
+        ClientSession former = fleet.session(west, "former");
+        send(former, "jobs.former");
+        delete(operator, "app.passed");
+        ClientSession next = fleet.session(east, "next");
+        patiently(() -> Fleet.declare(next, QueueConfiguration.of("app.passed").setAddress("jobs.next")));
+        awaitWest();
+
+        assertThatThrownBy(() -> patiently(() -> former.createConsumer("app.passed")))
+                .isInstanceOf(ActiveMQSecurityException.class);
+
+        former.close();
+        west.server().locateQueue("app.passed").deleteAllReferences();
+        awaitOnWest("app.passed", queue -> queue.getAddress().toString().equals("jobs.next"));
+    }
+
+    @Test
+    void noNamePutsAQueueOnAnotherAddress() throws Exception {
+        fleet.addUser("nester", "jobs/nest");
+        ClientSession nester = fleet.session(east, "nester");
+        // Artemis takes one address off the name at each of several steps.
+        for (int depth = 0; depth < 8; depth++) {
+            for (int rest = 1; rest < 4; rest++) {
+                String name = "jobs.nest::".repeat(depth) + "jobs::".repeat(rest) + "tap" + depth + rest;
+                try {
+                    patiently(() -> Fleet.declare(nester, anycast(name)));
+                } catch (ActiveMQException refusal) {
+                    assertThat(refusal).hasMessageFindingMatch("permissions|::");
+                }
+            }
+        }
+        awaitWest();
+
+        for (Artemis broker : List.of(east, west)) {
+            assertThat(new Permissions(broker.server()).queuesOn(SimpleString.of("jobs")))
+                    .noneMatch(queue -> queue.getName().toString().contains("tap"));
+        }
+    }
+
+    @Test
+    void aSendThatWasRefusedIsNoDuplicate() throws Exception {
+        ClientSession sender = fleet.session(west, "office");
+        Queue old = west.server().createQueue(anycast("jobs.once").setDurable(false));
+        ActiveMQServerMessagePlugin replacer = new ActiveMQServerMessagePlugin() {
+            @Override
+            public void beforeSend(
+                    ServerSession session, Transaction open, Message message, boolean direct, boolean noAutoCreate) {
+                if (message.getAddress().equals("jobs.once")) {
+                    String definition = old.getQueueConfiguration()
+                            .setId(null)
+                            .setDurable(true)
+                            .toJSON();
+                    fleet.db.put("fleet_queues", with("name", "jobs.once").and("definition", definition));
+                    awaitOnWest("jobs.once", Queue::isDurable);
+                }
+            }
+        };
+        ClientProducer producer = sender.createProducer("jobs.once");
+        Message message = sender.createMessage(true).putStringProperty(Message.HDR_DUPLICATE_DETECTION_ID, "first");
+        west.server().registerBrokerPlugin(replacer);
+        try {
+            assertThatThrownBy(() -> producer.send(message)).hasMessageContaining("Send it again");
+        } finally {
+            west.server().unRegisterBrokerPlugin(replacer);
+        }
+        awaitWest();
+
+        producer.send(message);
+
+        take("jobs.once");
+    }
+
+    private static String addressOn(Artemis broker, String queue) {
+        return broker.server().locateQueue(queue).getAddress().toString();
     }
 
     private static QueueConfiguration anycast(String name) {

@@ -1,6 +1,7 @@
 package io.twinlog.broker;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,5 +40,18 @@ public final class BrokerTables {
             made = made.thenCompose(before -> db.tables().createAsync(table));
         }
         return made.thenCompose(all -> Sessions.addColumns(db, tables));
+    }
+
+    /** It needs the right {@code admin} only if they are missing. */
+    static CompletableFuture<?> addColumns(Twinlog db, String table, TableChange columns) {
+        return db.tables()
+                .schemaAsync()
+                .thenCompose(schema -> schema.find(table)
+                                .filter(found -> columns.additions().stream()
+                                        .allMatch(added ->
+                                                found.definition().columns().contains(added.column())))
+                                .isPresent()
+                        ? CompletableFuture.completedFuture(true)
+                        : db.tables().changeAsync(table, columns).thenApply(added -> true));
     }
 }

@@ -15,6 +15,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.registry.Admission;
@@ -56,8 +57,17 @@ public final class Queues implements AutoCloseable {
         void reconcile(String queue) throws Exception;
     }
 
-    /** @param definition null if the queue was deleted */
-    public record Entry(@Nullable String definition) {}
+    /**
+     * A broker of 0.6.0 writes neither a user nor an address.
+     *
+     * @param definition null if the queue was deleted
+     * @param user the one that declared it, or null for an operator
+     * @param deletedFrom the address that a deleted queue had
+     */
+    public record Entry(
+            @Nullable String definition,
+            @Nullable String user,
+            @Nullable String deletedFrom) {}
 
     /** The connection that asks to own a queue. */
     public record Applicant(@Nullable String user, String address, Listener listener) {}
@@ -97,6 +107,10 @@ public final class Queues implements AutoCloseable {
                         .key("name", STRING)
                         .column("definition", STRING)
                         .build())
+                .thenCompose(created -> BrokerTables.addColumns(
+                        db,
+                        tableOf(tables),
+                        TableChange.NONE.add("user", STRING).add("deletedFrom", STRING)))
                 .thenCompose(created -> ownersIn(db, tables, "").createTablesAsync());
     }
 
@@ -105,16 +119,25 @@ public final class Queues implements AutoCloseable {
                 .name(tables + "_queue")
                 .check((steps, claim) -> steps.when(
                         not(equal(claim.arg(0), NULL)),
-                        () -> define(steps, tableOf(tables), claim.clientId(), claim.arg(0))))
+                        () -> define(steps, tableOf(tables), claim.clientId(), claim.arg(0), claim.arg(1))))
                 .column("user", STRING, claim -> claim.arg(1))
                 .column("address", STRING, claim -> claim.arg(2));
     }
 
-    private static void define(Steps steps, String table, Expression queue, Expression definition) {
-        Expression former = steps.put(table, with("name", queue).and("definition", definition))
+    private static void define(Steps steps, String table, Expression queue, Expression definition, Expression user) {
+        requireNoneBut(definition, steps, put(steps, table, queue, definition, user));
+    }
+
+    /** Gives the definition that the row had. */
+    private static Expression put(Steps steps, String table, Expression queue, Expression definition, Expression user) {
+        return steps.put(
+                        table, with("name", queue).and("definition", definition).and("user", user))
                 .quiet()
                 .column("definition");
-        steps.when(not(any(equal(former, NULL), equal(former, definition))), () -> steps.abort(DIFFERS));
+    }
+
+    private static void requireNoneBut(Expression expected, Steps steps, Expression former) {
+        steps.when(not(any(equal(former, NULL), equal(former, expected))), () -> steps.abort(DIFFERS));
     }
 
     /** Call it once, when the broker can make queues. */
@@ -123,17 +146,18 @@ public final class Queues implements AutoCloseable {
     }
 
     /** Shares a definition. It fails with {@link Denied} if the queue has another. */
-    public CompletableFuture<?> declare(String queue, String definition) {
+    public CompletableFuture<?> declare(String queue, String definition, @Nullable String user) {
         Steps steps = new Steps();
-        define(steps, table, value(queue), value(definition));
+        define(steps, table, value(queue), value(definition), value(Rows.valueOf(user)));
         return broker.db().runAsync(steps).exceptionallyCompose(Queues::explain);
     }
 
-    /** Shares a definition in place of any other. */
-    public CompletableFuture<?> redeclare(String queue, String definition) {
+    /** Shares a definition in place of the former. It fails with {@link Denied} if the queue has a third. */
+    public CompletableFuture<?> redeclare(String queue, String former, String definition, @Nullable String user) {
         Steps steps = new Steps();
-        steps.put(table, with("name", queue).and("definition", definition)).quiet();
-        return broker.db().runAsync(steps);
+        requireNoneBut(
+                value(former), steps, put(steps, table, value(queue), value(definition), value(Rows.valueOf(user))));
+        return broker.db().runAsync(steps).exceptionallyCompose(Queues::explain);
     }
 
     /**
@@ -173,10 +197,15 @@ public final class Queues implements AutoCloseable {
         return CompletableFuture.failedFuture(error);
     }
 
-    public CompletableFuture<?> delete(String queue) {
+    /** It fails with {@link Denied} if the queue has another definition. */
+    public CompletableFuture<?> delete(String queue, @Nullable String definition, String address) {
         Steps steps = new Steps();
-        steps.put(table, with("name", queue)).ttl(DELETION_IS_KEPT).quiet();
-        return broker.db().runAsync(steps);
+        Expression former = steps.put(table, with("name", queue).and("deletedFrom", address))
+                .ttl(DELETION_IS_KEPT)
+                .quiet()
+                .column("definition");
+        requireNoneBut(value(Rows.valueOf(definition)), steps, former);
+        return broker.db().runAsync(steps).exceptionallyCompose(Queues::explain);
     }
 
     /** Completes once the cluster commits to its disks. It changes nothing, since no queue has an empty name. */
@@ -192,7 +221,8 @@ public final class Queues implements AutoCloseable {
         return broker.db()
                 .reads()
                 .getAsync(table, with("name", queue))
-                .thenApply(found -> found.map(row -> new Entry(Rows.text(row, "definition"))));
+                .thenApply(found -> found.map(row -> new Entry(
+                        Rows.text(row, "definition"), Rows.text(row, "user"), Rows.text(row, "deletedFrom"))));
     }
 
     private void catchUp() {

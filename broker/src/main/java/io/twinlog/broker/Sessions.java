@@ -84,18 +84,8 @@ final class Sessions {
                 .build();
     }
 
-    /** It needs the right {@code admin} only if they are missing. */
     static CompletableFuture<?> addColumns(Twinlog db, String tables) {
-        String table = definition(tables).name();
-        return db.tables()
-                .schemaAsync()
-                .thenCompose(schema -> schema.find(table)
-                                .filter(found -> ADDED_COLUMNS.additions().stream()
-                                        .allMatch(added ->
-                                                found.definition().columns().contains(added.column())))
-                                .isPresent()
-                        ? CompletableFuture.completedFuture(true)
-                        : db.tables().changeAsync(table, ADDED_COLUMNS).thenApply(added -> true));
+        return BrokerTables.addColumns(db, definition(tables).name(), ADDED_COLUMNS);
     }
 
     /** The first steps of each admission. A stored session keeps other users from its ID, as a connection does. */

@@ -1,0 +1,47 @@
+package io.twinlog.artemis;
+
+import io.twinlog.broker.Login;
+import io.twinlog.broker.Logins;
+import io.twinlog.broker.policy.Rights;
+import org.apache.activemq.artemis.core.security.CheckType;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.utils.CompositeAddress;
+import org.jspecify.annotations.Nullable;
+
+/** What the user that declared a queue on another broker may do on this one. */
+record Declarers(ActiveMQServer server, Logins logins) {
+    /** In place of a user that was not recorded. It may delete nothing. */
+    static final String UNKNOWN = "";
+
+    /**
+     * It waits for Twinlog. A user that has no row there may not, since only its own login would show its roles.
+     *
+     * @param user null for an operator
+     */
+    boolean mayDelete(@Nullable String user, Queue queue) {
+        if (user == null || !server.getSecurityStore().isSecurityEnabled()) {
+            return true;
+        } else if (user.equals(UNKNOWN)) {
+            return false;
+        }
+        Login login = logins.follow(user, () -> {});
+        try {
+            return login.verdict().join() == Login.Verdict.ACCEPTED && mayDelete(login.rights(), queue);
+        } finally {
+            logins.end(login);
+        }
+    }
+
+    private boolean mayDelete(Rights rights, Queue queue) {
+        CheckType deletion = queue.isDurable() ? CheckType.DELETE_DURABLE_QUEUE : CheckType.DELETE_NON_DURABLE_QUEUE;
+        var settings = server.getSecurityRepository();
+        String address = queue.getAddress().toString();
+        String whole =
+                CompositeAddress.toFullyQualified(address, queue.getName().toString());
+        return new Permissions(server).mayUse(rights, queue.getAddress())
+                && settings.getMatch(settings.containsExactMatch(whole) ? whole : address).stream()
+                        .anyMatch(
+                                role -> deletion.hasRole(role) && rights.roles().contains(role.getName()));
+    }
+}
