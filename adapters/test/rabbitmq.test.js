@@ -92,15 +92,16 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     assert.deepEqual([device.received, watcher.received], [["own/b1/x yes"], ["own/b1/x yes"]]);
   });
 
-  test("a tenant with a dot shares no topic with another", { todo: "rabbitmq-tenants-with-dots-overlap" }, async () => {
+  test("a tenant with a dot shares no topic with another", async () => {
     const answers = [];
-    for (const [user, tenant] of Object.entries({ outer: "acme", inner: "acme.eu" })) {
+    for (const [user, tenant] of Object.entries({ outer: "acme", inner: "acme.eu", alone: "other.eu" })) {
       await site.twinlog(`users add ${user} --tenant ${tenant}`, "key");
       await site.twinlog(`put mqtt_policies subject=user:${user} subscribe=%t/#`);
-      const question = `username=${user}&vhost=%2F&name=amq.topic&permission=read&routing_key=acme.eu.x`;
+      const key = `${tenant.split(".")[0]}.eu.x`;
+      const question = `username=${user}&vhost=%2F&name=amq.topic&permission=read&routing_key=${key}`;
       answers.push(await (await fetch(`http://127.0.0.1:${agentPort}/auth/topic?${question}`)).text());
     }
-    assert.notDeepEqual(answers, ["allow", "allow"]);
+    assert.deepEqual(answers, ["allow", "deny", "allow"]);
   });
 
   test("a name with a dot has its topics, unless they lie within another user's", async () => {

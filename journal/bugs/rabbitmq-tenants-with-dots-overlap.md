@@ -1,11 +1,8 @@
-# On RabbitMQ, the topics of the tenant `a.b` lie within those of `a`
+# On RabbitMQ, the topics of the tenant `a.b` lay within those of `a`
 
-**Open.** Found by a review.
-
-**How it shows.** Under `%t/#`, a user of the tenant `a` gets what a user of `a.b` publishes.
-
-**Cause.** RabbitMQ has one key for `a/b/x` and `a.b/x`. For users the agent looks the shorter name up. Tenants have no table to look in.
-
-**Why it is open.** Giving a tenant with a dot nothing would lock out every tenant that is named as a domain. A fix needs an index of the users by tenant.
-
-**Test.** "a tenant with a dot" in `rabbitmq.test.js`, which is expected to fail.
+- **Found by** a review.
+- **How it showed.** Under `%t/#`, a user of the tenant `a` got what a user of `a.b` published.
+- **Cause.** RabbitMQ has one key for `a/b/x` and `a.b/x`. For users the agent looked the shorter name up. Tenants have no table to look in.
+- **Fix.** Once a tenant with a dot uses a shared virtual host, the agent reads all users' tenants and watches for new ones. While `a` is among them, `a.b` gets nothing from a rule that has its name.
+- **Cost.** The first such question waits for a scan of the users. Later scans average under 1,000 rows a second, so `a.b` gets its topics back some time after `a` has gone.
+- **Test.** "a tenant with a dot" in `rabbitmq.test.js`

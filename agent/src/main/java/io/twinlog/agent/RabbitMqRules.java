@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.RemovalCause;
+import io.twinlog.broker.Broker;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.Logins;
 import io.twinlog.broker.policy.Rights;
@@ -11,6 +12,7 @@ import io.twinlog.broker.policy.TopicFilter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -35,6 +37,7 @@ public final class RabbitMqRules {
     private static final int MOST_FOLLOWED_USERS = 250_000;
 
     private final Logins logins;
+    private final KnownTenants tenants;
     private final Set<String> vhosts;
     private final String exchange;
     private final Cache<String, Login> followed;
@@ -46,8 +49,9 @@ public final class RabbitMqRules {
      * @param vhosts those that every user may use. Each may also use the one that has its tenant's name
      * @param exchange the one whose routing keys are topics
      */
-    public RabbitMqRules(Logins logins, Set<String> vhosts, String exchange) {
-        this.logins = logins;
+    public RabbitMqRules(Broker broker, Set<String> vhosts, String exchange) {
+        this.logins = broker.logins();
+        this.tenants = new KnownTenants(broker::db, broker.tableOfUsers());
         this.vhosts = vhosts;
         this.exchange = exchange;
         followed = Caffeine.newBuilder()
@@ -119,11 +123,27 @@ public final class RabbitMqRules {
         boolean publishes = form.text("permission").equals("write");
         boolean isTopic = form.text("name").equals(exchange);
         return isUser.getAll(beginningsOf(user))
-                .thenCompose(shorter -> judge(form, form.optional("variable_map.client_id"), rights -> {
+                .thenCombine(
+                        tenantWithinAnother(form),
+                        (shorter, tenant) -> Stream.concat(
+                                        tenant.stream(), Stream.of(user).filter(_ -> shorter.containsValue(true)))
+                                .toList())
+                .thenCompose(taken -> judge(form, form.optional("variable_map.client_id"), rights -> {
                     Rights.Topics topics = publishes ? rights.publish() : rights.subscribe();
-                    return (!isTopic && hasNoRules(rights))
-                            || RoutingKeys.include(shorter.containsValue(true) ? without(user, topics) : topics, key);
+                    return (!isTopic && hasNoRules(rights)) || RoutingKeys.include(without(taken, topics), key);
                 }));
+    }
+
+    /** In a virtual host of its own, a tenant meets no other. */
+    private CompletableFuture<Optional<String>> tenantWithinAnother(Form form) {
+        Login login = follow(form.text("username"));
+        boolean isShared = vhosts.contains(form.text("vhost"));
+        return login.verdict().thenCompose(_ -> {
+            Optional<String> tenant =
+                    Optional.ofNullable(login.rightsAs(null).tenant()).filter(_ -> isShared);
+            return tenants.includeAny(beginningsOf(tenant.orElse("")))
+                    .thenApply(isWithin -> tenant.filter(_ -> isWithin));
+        });
     }
 
     /** What comes before each dot. The keys that have the name {@code a.b} are among those that have {@code a}, and belong to it. */
@@ -134,13 +154,13 @@ public final class RabbitMqRules {
                 .toList();
     }
 
-    private static Rights.Topics without(String name, Rights.Topics topics) {
+    private static Rights.Topics without(List<String> names, Rights.Topics topics) {
         List<TopicFilter> allow = topics.allow();
-        return allow == null
+        return allow == null || names.isEmpty()
                 ? topics
                 : new Rights.Topics(
                         allow.stream()
-                                .filter(rule -> !rule.toString().contains(name))
+                                .filter(rule -> names.stream().noneMatch(rule.toString()::contains))
                                 .toList(),
                         topics.deny());
     }

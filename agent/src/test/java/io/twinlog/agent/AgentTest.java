@@ -286,7 +286,7 @@ class AgentTest {
 
     private String http(String question, String hostHeader) throws IOException {
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.find(1));
-        agent.serveRabbitMq(address, new RabbitMqRules(broker.logins(), Set.of("/"), "amq.topic"));
+        agent.serveRabbitMq(address, new RabbitMqRules(broker, Set.of("/"), "amq.topic"));
         try (SocketChannel channel = SocketChannel.open(address)) {
             channel.write(UTF_8.encode(
                     "GET /auth/" + question + " HTTP/1.1\r\nHost: " + hostHeader + "\r\nConnection: close\r\n\r\n"));

@@ -170,6 +170,10 @@ public final class Broker implements AutoCloseable {
         return logins;
     }
 
+    public String tableOfUsers() {
+        return users.table();
+    }
+
     UnlistedSessions unlistedSessions() {
         return unlistedSessions;
     }

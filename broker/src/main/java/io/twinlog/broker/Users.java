@@ -103,6 +103,10 @@ public final class Users {
                                 : CompletableFuture.failedFuture(error)));
     }
 
+    public static @Nullable String tenantIn(Row user) {
+        return Rows.text(user, TENANT);
+    }
+
     /** No user that it has given is of a later version. */
     Version latestRead() {
         return Objects.requireNonNull(latestRead.get());
@@ -241,7 +245,7 @@ public final class Users {
                 return User.DISABLED;
             }
             User alike = profiles.computeIfAbsent(
-                    new Profile(text(row, "roles"), Rows.text(row, TENANT), Rows.text(row, CLIENT_IDS)), this::parse);
+                    new Profile(text(row, "roles"), tenantIn(row), Rows.text(row, CLIENT_IDS)), this::parse);
             if (alike.state() != User.State.ENABLED) {
                 warnings.accept("The user " + Failure.quote(name)
                         + " is refused, since a role or its tenant has too long a name");

@@ -103,7 +103,7 @@ final class AgentCommand implements Callable<Integer> {
                 Broker.of(name, client.addresses(), client::optionsFor).ttl(Duration.ofMillis(ttlMs)), tables);
         Runtime.getRuntime().addShutdownHook(new Thread(agent::close));
         if (forRabbitMq != null) {
-            agent.serveRabbitMq(forRabbitMq, new RabbitMqRules(agent.broker().logins(), Set.copyOf(vhosts), exchange));
+            agent.serveRabbitMq(forRabbitMq, new RabbitMqRules(agent.broker(), Set.copyOf(vhosts), exchange));
         }
         if (socket != null) {
             agent.serveAdapters(socket);
