@@ -78,7 +78,7 @@ final class ImportUsersCommand extends UsersCommand.OnUsers {
             names = "--hash",
             paramLabel = "ALGORITHM",
             description =
-                    "For emqx, if it is set to plain or pbkdf2: plain, or a digest and rounds such as pbkdf2-sha256:4096.")
+                    "For emqx, whose files may not say: digest, plain, or a digest and rounds such as pbkdf2-sha256:4096.")
     String hash = "";
 
     @Option(

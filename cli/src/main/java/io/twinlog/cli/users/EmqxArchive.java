@@ -65,6 +65,7 @@ public final class EmqxArchive {
         } catch (IOException damaged) {
             throw ErrorCode.BAD_REQUEST.failure("the archive is damaged or cut short: " + damaged.getMessage());
         }
+        reader.checkAlgorithmIsKnown();
         return file;
     }
 

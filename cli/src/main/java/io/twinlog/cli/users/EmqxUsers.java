@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.server.json.Input;
@@ -30,11 +29,12 @@ public final class EmqxUsers {
     private static final int OLD_SALT_DIGITS = 8;
     private static final List<String> FIELDS =
             List.of("user_id", "password", "password_hash", "salt", "is_superuser", "namespace", "user_group");
-    private static final int USUAL_ROUNDS = 4096;
 
     private final String algorithm;
+    private boolean hasUnclearHash;
+    private boolean settingsNameADigest;
 
-    /** @param algorithm {@code digest}, which is the default, {@code plain} or {@code pbkdf2-DIGEST:ROUNDS}. EMQX has it in its settings, not in these files */
+    /** @param algorithm {@code digest}, {@code plain} or {@code pbkdf2-DIGEST:ROUNDS}. EMQX has it in its settings, not in these files */
     public EmqxUsers(String algorithm) {
         if (!List.of("", "digest", "plain").contains(algorithm)
                 && !PBKDF2.matcher(algorithm).matches()) {
@@ -52,6 +52,17 @@ public final class EmqxUsers {
                     "an array of EMQX's users, or an export of EMQX 4 with \"auth_mnesia\"");
         } else {
             readCsv(file, CsvDelimiter.of(firstLine, ','));
+        }
+        checkAlgorithmIsKnown();
+    }
+
+    /** Call it once all is read. With a wrong guess, no password would fit. */
+    void checkAlgorithmIsKnown() {
+        if (hasUnclearHash && !settingsNameADigest) {
+            throw ErrorCode.BAD_REQUEST.failure(
+                    "the file does not say which password_hash_algorithm EMQX is set to. Give --hash digest for"
+                            + " sha256, which is its default, sha512, sha or md5. For pbkdf2 give its mac_fun and iterations,"
+                            + " as in --hash pbkdf2-sha256:4096");
         }
     }
 
@@ -111,6 +122,9 @@ public final class EmqxUsers {
 
     /** An archive has EMQX's settings, and a hash of PBKDF2 would pass for a simple digest. */
     void checkSettings(String hocon) {
+        settingsNameADigest = Pattern.compile("name\\s*=\\s*\"?(sha\\d*|md5)\\b")
+                .matcher(hocon)
+                .find();
         if (algorithm.isEmpty()
                 && Pattern.compile("name\\s*=\\s*\"?pbkdf2").matcher(hocon).find()) {
             throw ErrorCode.BAD_REQUEST.failure(
@@ -169,11 +183,8 @@ public final class EmqxUsers {
         List<String> readings = new ArrayList<>(List.of(Hashes.of(digest, salt, "", hash)));
         if (!salt.isEmpty()) {
             readings.add(Hashes.of(digest, "", salt, hash));
-        }
-        if (algorithm.isEmpty()) {
-            // Nor does it say whether this is PBKDF2.
-            PasswordHash.parse("pbkdf2-" + digest + ":" + USUAL_ROUNDS + ":" + salt + ":" + hash)
-                    .ifPresent(usual -> readings.add(usual.text()));
+            // One of PBKDF2 looks the same.
+            hasUnclearHash |= algorithm.isEmpty();
         }
         return String.join(",", readings);
     }

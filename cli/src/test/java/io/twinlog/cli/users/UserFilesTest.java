@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.twinlog.broker.passwords.PasswordHash;
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.protocol.Failure;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -157,22 +156,12 @@ class UserFilesTest {
         assertThat(accepts(only(file), PASSWORD)).isTrue();
     }
 
-    @Test
-    void emqxsUsualPbkdf2NeedsNoSetting() throws Exception {
-        assertThat(accepts(importedWithPbkdf2(4096), PASSWORD)).isTrue();
-    }
-
-    @Test
-    @KnownBug(journal = "emqx-pbkdf2-passes-for-a-digest", failsWith = "whether its password fits")
-    void emqxsPbkdf2OfOtherRoundsNeedsNoSetting() throws Exception {
-        assertThat(accepts(importedWithPbkdf2(1000), PASSWORD))
-                .as("whether its password fits")
-                .isTrue();
-    }
-
-    private static ImportedUser importedWithPbkdf2(int rounds) throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 4096})
+    void aSaltedHashOfEmqxIsRefusedWithoutItsAlgorithm(int rounds) throws Exception {
         String key = HEX.formatHex(pbkdf2("SHA256", PASSWORD, "salty".getBytes(UTF_8), rounds, 32));
-        return only(read("emqx", "user_id,password_hash,salt\nada," + key + ",salty"));
+        UserFile file = file("user_id,password_hash,salt\nada," + key + ",salty");
+        assertThatThrownBy(() -> new EmqxUsers("").read(file, "user_id")).hasMessageContaining("--hash digest");
     }
 
     @Test
@@ -326,7 +315,8 @@ class UserFilesTest {
             case "rabbitmq" -> RabbitMqUsers.read(file);
             case "artemis" -> ArtemisUsers.read(file, new StringReader(""));
             default ->
-                new EmqxUsers("").read(file, text.strip().lines().findFirst().orElse(""));
+                new EmqxUsers("digest")
+                        .read(file, text.strip().lines().findFirst().orElse(""));
         }
         return file;
     }
