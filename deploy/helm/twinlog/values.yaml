@@ -37,6 +37,8 @@ javaOptions: ""
 
 # Pods then start no node, so that `twinlog restore` or `recover` can work on their volumes.
 maintenance: false
+# After `twinlog recover`, the name of that pod. It is then the only seat, and the other pods refuse to start.
+survivor: ""
 
 podAnnotations: {}
 nodeSelector: {}
