@@ -11,6 +11,7 @@ import io.twinlog.transactions.state.Invalidation;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
 
 /** Begins the {@link ChangeLog}, cuts it to its retention, and stores there what backups report. */
 public final class ChangeLogKeeper {
@@ -56,8 +57,11 @@ public final class ChangeLogKeeper {
         }
     }
 
+    /** No follower can go back to what the others have passed, since values that were dropped may lie there. */
     public void report(BackupProgress news) {
-        reported = reported.updatedBy(news);
+        Version earliest = log().backups().updatedBy(reported).followers().values().stream()
+                .reduce(log().head().version(), BinaryOperator.minBy(Version::compareTo));
+        reported = reported.updatedBy(news.notBefore(earliest));
     }
 
     /** Returns the nanoseconds until it has more to do. */

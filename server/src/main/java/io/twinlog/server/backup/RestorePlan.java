@@ -123,7 +123,8 @@ public final class RestorePlan implements RestoreSource {
                 continue;
             }
             if (full.version().compareTo(last.through()) <= 0
-                    || full.position.settled().timeMillis() < last.end().timeMillis()) {
+                    || full.position.settled().timeMillis()
+                            < Math.max(last.end().timeMillis(), last.throughMillis() - TimeSearch.SKEW_MILLIS)) {
                 if (timeline.stretches().size() > 1
                         && last.start().timeMillis() < last.times().latestBefore()) {
                     // The disks went back, and it has commits of the lost history that the follower never got.

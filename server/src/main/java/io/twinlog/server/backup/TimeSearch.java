@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the last commit before the first that is later than a time. Clocks can go back, so it looks through all files. */
 final class TimeSearch {
     /** Sound clocks may differ by this much, and then the first answer stands. */
-    private static final long SKEW_MILLIS = 1000;
+    static final long SKEW_MILLIS = 1000;
 
     private final long millis;
     private boolean hasPassed;

@@ -109,7 +109,8 @@ final class BackupTables {
             copy.write(List.of(changed), false);
         });
         WriteBatch withoutChangeLog = new WriteBatch();
-        state.eraseChangeLog(withoutChangeLog);
+        state.eraseChangeLogOfBackup(
+                state.changeLogHead().isPresent() ? System.currentTimeMillis() : 0, withoutChangeLog);
         copy.write(List.of(withoutChangeLog), false);
         copy.merge(STATE_START, STATE_END);
         Schema schema = state.schema();

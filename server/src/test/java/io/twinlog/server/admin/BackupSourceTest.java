@@ -184,22 +184,23 @@ class BackupSourceTest implements ClientConnection {
     }
 
     @Test
-void aNodeWithAFullDiskGivesItsRows(@TempDir Path data) throws IOException, InterruptedException {
-ready = false;
-isFull = true;
-try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
-BackupSource source = sourceOf(tables);
-source.handle(this, 1, new Command.Admin(BackupSource.POSITION, "0"));
-assertThat(unconfirmed).hasSize(1);
-source.handle(this, 2, new Command.Admin(BackupSource.BEGIN_AND_REDACT, "10"));
-assertThat(((Reply.Failed) nextReply()).message()).contains(BackupSource.CANNOT_WRITE);
-source.handle(this, 3, new Command.Admin(BackupSource.BEGIN_ROWS, "11"));
-assertThat(((Reply.Failed) nextReply()).message()).contains(BackupSource.BEHIND);
-source.handle(this, 4, new Command.Admin(BackupSource.BEGIN_ROWS, "10"));
-assertThat(nextReply()).isInstanceOf(Reply.Done.class);
-} }
+    void aNodeWithAFullDiskGivesItsRows(@TempDir Path data) throws IOException, InterruptedException {
+        ready = false;
+        isFull = true;
+        try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
+            BackupSource source = sourceOf(tables);
+            source.handle(this, 1, new Command.Admin(BackupSource.POSITION, "0"));
+            assertThat(unconfirmed).hasSize(1);
+            source.handle(this, 2, new Command.Admin(BackupSource.BEGIN_AND_REDACT, "10"));
+            assertThat(((Reply.Failed) nextReply()).message()).contains(BackupSource.CANNOT_WRITE);
+            source.handle(this, 3, new Command.Admin(BackupSource.BEGIN_ROWS, "11"));
+            assertThat(((Reply.Failed) nextReply()).message()).contains(BackupSource.BEHIND);
+            source.handle(this, 4, new Command.Admin(BackupSource.BEGIN_ROWS, "10"));
+            assertThat(nextReply()).isInstanceOf(Reply.Done.class);
+        }
+    }
 
-private BackupSource sourceOf(RocksStore tables) {
+    private BackupSource sourceOf(RocksStore tables) {
         return new BackupSource(tables, this::status, () -> isFull, () -> doubt, unconfirmed::add, () -> 0);
     }
 

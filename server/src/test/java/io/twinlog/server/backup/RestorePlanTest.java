@@ -565,4 +565,28 @@ class RestorePlanTest {
             assertThat(writer.followerId()).isNotEqualTo(original);
         }
     }
+
+    @Test
+    void aFullBackupThatAQuietClusterHasLostIsNotTheLatest() throws IOException {
+        assertALostFullBackupIsRefused(0);
+    }
+
+    @Test
+    @KnownBug(journal = "a-lost-full-backup-under-a-fast-clock", failsWith = "to raise a throwable")
+    void norIsOneUnderAFastClock() throws IOException {
+        assertALostFullBackupIsRefused(DAY_MILLIS);
+    }
+
+    /** The disks go back to the first commit, where the follower finds them in the hundredth second. */
+    private void assertALostFullBackupIsRefused(long clockLeadMillis) throws IOException {
+        begin(1);
+        commit(1);
+        startMillis = clockLeadMillis;
+        commit(2);
+        try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) {
+            save(writer, 0, 1);
+            writer.append(new RedoPage(false, positions.get(1).version(), positions.get(1), 0, List.of()), 100_000);
+        }
+        assertRefused("different histories", RestorePoint.LATEST, fullAfter(0, 0), fullAfter(2, 0));
+    }
 }

@@ -53,6 +53,12 @@ public record BackupProgress(Map<Long, Version> followers, long fullMillis, long
                 news.continuousMillis == 0 ? continuousMillis : news.continuousMillis);
     }
 
+    public BackupProgress notBefore(Version earliest) {
+        Map<Long, Version> raised = new TreeMap<>(followers);
+        raised.replaceAll((_, version) -> version.compareTo(earliest) < 0 ? earliest : version);
+        return new BackupProgress(raised, fullMillis, continuousMillis);
+    }
+
     BackupProgress withFollowersAt(Predicate<Version> kept) {
         Map<Long, Version> left = new TreeMap<>(followers);
         left.values().removeIf(kept.negate());

@@ -117,6 +117,10 @@ public final class ChangeLog {
         return backups;
     }
 
+    void noteFullBackup(long millis) {
+        backups = backups.updatedBy(new BackupProgress(Version.ZERO, millis, 0));
+    }
+
     /** It holds no commit up to this index of the disk log. */
     long startIndex() {
         return hasBegun() ? segments.getFirst().diskIndex : Long.MAX_VALUE;

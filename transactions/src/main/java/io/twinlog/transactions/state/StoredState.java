@@ -79,6 +79,13 @@ public final class StoredState {
         var _ = loaded().changeLog().erase(effects);
     }
 
+    /** The same for a backup, which counts as the last one of a cluster that is restored from it. */
+    public void eraseChangeLogOfBackup(long takenMillis, WriteBatch effects) {
+        ChangeLog log = loaded().changeLog();
+        log.noteFullBackup(takenMillis);
+        var _ = log.erase(effects);
+    }
+
     /** A time that the clock by which rows expire had reached, if any was stored. */
     public Optional<Long> expiryMillis() {
         return Optional.ofNullable(loaded().time()).map(StoredTime::millis);

@@ -26,6 +26,9 @@ class DropsAndBackupsTest extends EngineScenario {
         run(steps -> steps.put(DISK, id("secret").and("data", new byte[] {42})));
         Version dropped = await(db.tables().changeAsync(DISK, TableChange.NONE.drop("data")));
         cluster.runFor(SECOND);
+        assertThat(manager().node().engine().reportBackup(new BackupProgress(start, 0, 0)))
+                .isTrue();
+        cluster.runFor(SECOND);
         assertThat(RedoPage.decode(await(db.readChangeLogAsync(start, dropped))).records())
                 .hasSize(hadBegun ? 2 : 0);
     }
