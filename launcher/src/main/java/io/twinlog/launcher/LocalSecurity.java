@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -16,21 +15,20 @@ import javax.net.ssl.SSLContext;
 public record LocalSecurity(Certificates files) {
     private static final String FOLDER = "certs";
     private static final String NODE = "local";
-    private static final Duration LIFE = Duration.ofDays(30);
+    private static final Duration LIFE = Duration.ofDays(Certificates.DEFAULT_NODE_DAYS);
 
     /** Comes before the cluster is made in that folder. Each node then needs the {@link #flags}. */
     public static LocalSecurity create(Path clusterFolder) {
-        return create(clusterFolder, List.of("127.0.0.1"), Duration.ZERO);
+        return create(clusterFolder, List.of("127.0.0.1"));
     }
 
-    /** The same, for nodes that are reached at these names or addresses, and whose clocks may be wrong by this much. */
-    public static LocalSecurity create(Path clusterFolder, List<String> hosts, Duration clockError) {
-        Certificates files =
-                new Certificates(clusterFolder.resolve(FOLDER), Clock.offset(Clock.systemUTC(), clockError.negated()));
+    /** The same, for nodes that are reached at these names or addresses. */
+    public static LocalSecurity create(Path clusterFolder, List<String> hosts) {
+        Certificates files = new Certificates(clusterFolder.resolve(FOLDER));
         try {
             files.createAuthority();
             files.createRootToken();
-            files.createNode(NODE, hosts, LIFE.plus(clockError.multipliedBy(2)));
+            files.createNode(NODE, hosts, LIFE);
         } catch (IOException | GeneralSecurityException e) {
             throw new LaunchException("cannot make certificates in " + files.folder(), e);
         }

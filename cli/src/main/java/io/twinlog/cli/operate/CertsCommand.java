@@ -53,7 +53,7 @@ public final class CertsCommand implements Callable<Integer> {
     private List<String> moreHosts = new ArrayList<>();
 
     @Option(names = "--days", paramLabel = "N", description = "A node certificate's life. Default: ${DEFAULT-VALUE}.")
-    private int days = 825;
+    private int days = Certificates.DEFAULT_NODE_DAYS;
 
     @Option(
             names = "--renew",

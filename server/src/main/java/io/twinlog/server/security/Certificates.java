@@ -14,7 +14,6 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
-import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -47,13 +46,13 @@ import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 
 /** A folder with a cluster's certificate authority, its nodes' certificates and its root token. */
-public record Certificates(Path folder, Clock clock) {
-    private static final Duration AUTHORITY_LIFE = Duration.ofDays(20 * 365);
-    private static final Duration CLOCK_SKEW = Duration.ofDays(1);
+public record Certificates(Path folder) {
+    public static final int DEFAULT_NODE_DAYS = 825;
 
-    public Certificates(Path folder) {
-        this(folder, Clock.systemUTC());
-    }
+    private static final Duration AUTHORITY_LIFE = Duration.ofDays(20 * 365);
+
+    /** A later start would protect nothing, and would cut off a machine whose clock has gone back. */
+    private static final Instant VALID_FROM = Instant.EPOCH;
 
     public Path authority() {
         return folder.resolve("ca.pem");
@@ -215,14 +214,15 @@ public record Certificates(Path folder, Clock clock) {
         return generator.generateKeyPair();
     }
 
-    private X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, SubjectPublicKeyInfo key, Duration life)
+    private static X509v3CertificateBuilder draft(
+            X500Name issuer, X500Name subject, SubjectPublicKeyInfo key, Duration life)
             throws IOException, GeneralSecurityException {
-        Instant now = clock.instant();
+
         return new X509v3CertificateBuilder(
                         issuer,
                         new BigInteger(128, new SecureRandom()),
-                        Date.from(now.minus(CLOCK_SKEW)),
-                        Date.from(now.plus(life)),
+                        Date.from(VALID_FROM),
+                        Date.from(Instant.now().plus(life)),
                         subject,
                         key)
                 .addExtension(

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,5 +50,19 @@ class CertificatesTest {
     @ValueSource(strings = {"project_db_1", "-db", "db-.test", "a..b", "", "db 1", "db1:7400", "a.*.test"})
     void aHostThatTlsCannotCheckIsRefused(String host) {
         assertThatThrownBy(() -> Certificates.checkHost(host)).hasMessageContaining("TLS cannot check the host");
+    }
+
+    @Test
+    void aClockThatHasBeenResetAcceptsThem(@TempDir Path folder) throws Exception {
+        Certificates files = new Certificates(folder);
+        files.createAuthority();
+        files.createNode("n1", List.of("127.0.0.1"), Duration.ofDays(1));
+        for (Path file : List.of(files.authority(), files.certificate("n1"))) {
+            try (InputStream in = Files.newInputStream(file)) {
+                var certificate = (X509Certificate)
+                        CertificateFactory.getInstance("X.509").generateCertificate(in);
+                assertThat(certificate.getNotBefore().toInstant()).isEqualTo(Instant.EPOCH);
+            }
+        }
     }
 }

@@ -8,7 +8,6 @@ import io.twinlog.launcher.LocalSecurity;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.server.security.Certificates;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,8 +19,6 @@ public final class Site implements AutoCloseable {
     private static final int SPARE_HOSTS = 2;
     /** With the usual one, a joiner in a run of minutes would replay the log and never need a checkpoint. */
     private static final String SHORT_DISK_LOG = "--disk-log=32m";
-    /** The certificates must be valid at every time that a clock jumps to. */
-    private static final Duration CLOCK_ERROR = Duration.ofDays(400);
 
     private final Path folder;
     private final List<String> names;
@@ -43,7 +40,7 @@ public final class Site implements AutoCloseable {
             specs.add((network == null ? spec.withFlags(flags) : onHost(spec, network, flags))
                     .withJvmFlags(List.of(faultyDisk, "-ea:io.twinlog...")));
         }
-        security = tls ? LocalSecurity.create(this.folder, hostNames(), CLOCK_ERROR) : null;
+        security = tls ? LocalSecurity.create(this.folder, hostNames()) : null;
         if (security != null) {
             addFlags(security.flags());
         } else if (network != null) {
