@@ -13,3 +13,4 @@
   - Growing by the shortest timeout in flight: 581, and most seeds were unchanged.
   - Not growing on answers to calls that were sent before a cut: 784.
   - Only creeping, or staying under twice the cut size, for four timeouts after a lost call: 515 and 559.
+- **Since credit replaced that window,** the storm passes on all of seeds 1 to 160. 72 have no unknown outcome, and the worst has 591, against the test's limit of 600. Their deadlines passed after they were sent, so the answer is true, but the calls are still not shed out of turn.

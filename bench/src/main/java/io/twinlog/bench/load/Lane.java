@@ -247,7 +247,7 @@ final class Lane {
 
     private void attempt(Call call, long now) {
         if (now - call.scheduledNanos > deadlineNanos) {
-            abandon(call);
+            abandon(call, ", and its deadline passed before it could be sent again");
         } else if (!call.send()) {
             retryLater(call, now);
         }
@@ -267,7 +267,7 @@ final class Lane {
                 retryLater(call, now);
                 call.refusals++;
             } else {
-                abandon(call);
+                abandon(call, "");
             }
             return;
         }
@@ -282,12 +282,12 @@ final class Lane {
         }
     }
 
-    private void abandon(Call call) {
+    private void abandon(Call call, String afterTheError) {
         Failure last = call.failure;
         failures.add(
                 last == null
                         ? "could not be sent before its deadline"
-                        : last.code().label() + ": " + last.getMessage());
+                        : last.code().label() + ": " + last.getMessage() + afterTheError);
         call.abandoned();
         if (call.timed) {
             timedInFlight--;

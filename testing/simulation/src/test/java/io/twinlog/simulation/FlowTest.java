@@ -5,6 +5,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
@@ -119,9 +120,19 @@ class FlowTest {
     /** The load is more than any link carries, so the quickest majority sets a pace that the others cannot hold. */
     @Test
     void overloadLeavesANodeToSpare() {
+        expectANodeToSpareUnderOverload(60);
+    }
+
+    @Test
+    @KnownBug(journal = "a-much-slower-follower-falls-out", failsWith = "a node to spare")
+    void soItDoesIfSomeFollowersHaveHalfOfTheOthersSpeed() {
+        expectANodeToSpareUnderOverload(40);
+    }
+
+    private void expectANodeToSpareUnderOverload(int slowPercent) {
         start(Links.DEFAULT.withDelivery("direct"));
         followers.forEach(node -> narrow(node, LOG_BYTES_PER_SECOND * 80 / 100));
-        followers.subList(0, 4).forEach(node -> narrow(node, LOG_BYTES_PER_SECOND * 60 / 100));
+        followers.subList(0, 4).forEach(node -> narrow(node, LOG_BYTES_PER_SECOND * slowPercent / 100));
 
         run(5 * SECOND);
 

@@ -6,6 +6,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Result;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
@@ -183,5 +184,22 @@ class HungDiskTest extends EngineScenario {
         cluster.runFor(10 * SECOND);
         await(increment(db, "user", DISK));
         assertThat(count(DISK, "user")).isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug(journal = "memory-calls-wait-behind-a-hung-disks-backlog", failsWith = "the memory call's wait")
+    void aMemoryCallPassesMegabytesOfItsClientsDiskWrites() {
+        hangFlushes(FOR_EVER);
+        var _ = many(
+                3000,
+                number -> db.runAsync(steps(steps -> steps.put(
+                                DISK, id(numbered(number)).and("data", new byte[8000]))
+                        .quiet())));
+        long start = cluster.world().now();
+
+        await(increment(db, "free", MEMORY));
+
+        hangFlushes(0);
+        assertThat(cluster.world().now() - start).as("the memory call's wait").isLessThan(SECOND);
     }
 }
