@@ -1,9 +1,13 @@
-# A console login is checked by the JVM's oldest broker
+# A console login was checked by the JVM's oldest broker
 
-**Open.** Found by a review.
+**Found by** a review.
 
-**How it shows.** Two brokers in one JVM use tables of the same name in different clusters. A login with no connection goes by the older one's users.
+**How it showed.** Two brokers in one JVM used tables of the same name in different clusters. A login with no connection went by the older one's users.
 
 **Cause.** JAAS tells the login module nothing of the broker.
 
-**Why it is open.** The module would have to refuse such logins when the clusters differ. That has not been built.
+**Fix.** Each of those clusters must accept such a login, and it gets the roles that all of them give.
+
+**Cost.** An operator needs a row in each, unless the tables' names differ.
+
+**Test.** `ProtocolRulesTest.aLoginWithNoConnectionMustPassEachClusterOfItsJvm`.

@@ -13,4 +13,4 @@ Deleting the other queue was rejected: the device `orders` could then delete `or
 **What stays.** The names are shared, so a user that may make queues can still block a subscription to a topic of one level, and any subscription if it has only denials. The device is told.
 A shared subscription is not told if the other queue is anycast, since the check cannot tell it from a subscription to that anycast address.
 
-**Tests.** `FleetRulesTest.noUserTakesTheQueueNameOfASubscriptionThatItMayNotMake` and `aSubscriptionWhoseQueueIsOnAnotherAddressIsRefused`.
+**Tests.** `FleetRulesTest.noUserTakesTheQueueNameOfASubscriptionThatItMayNotMake` and `aSubscriptionWhoseNameAnotherQueueHasGetsOneOfItsOwn`.

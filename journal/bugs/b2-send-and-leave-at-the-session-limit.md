@@ -6,4 +6,4 @@
 - **A failed attempt.** It closed the connection that had the ID when it came. It could not close a later one, so 15 of 30 messages were still lost when the device's next connection raced it.
 - **Fix.** It closes nothing. It still shares the place of its real ID, so `SessionLimits` raises Artemis's own limit by one until a second after it has gone, and holds all other clients to the true one. With a real broker all 30 arrive, and all 30 next connections stay.
 - **Test.** `ClusteredBrokersTest.aClientThatSendsAndLeavesIsHeardThoughItsOldConnectionHasItsUsersLastSession`, and the same with `ItsNextConnection`
-- **Cost.** A user can have more sessions than its limit while such packets are delivered. Meanwhile a client of another protocol whose user comes from a certificate can pass the limit by as many.
+- **Cost.** A user can have more sessions than its limit while such packets are delivered.

@@ -171,11 +171,11 @@ final class ArtemisSide {
         limits.makeRoomBeside(connection);
     }
 
-    void read(MqttMessage packet) {
+    void read(String clientId, MqttMessage packet) {
         if (isDestroyed(connection)) {
             ReferenceCountUtil.release(packet);
         } else {
-            handler.channelRead(context, filters.screen(packet));
+            handler.channelRead(context, filters.screen(clientId, packet));
         }
     }
 

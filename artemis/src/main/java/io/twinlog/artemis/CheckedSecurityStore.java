@@ -37,8 +37,9 @@ final class CheckedSecurityStore extends SecurityStoreImpl {
             .toList();
 
     private final Check check;
+    private final ConnectionLogins logins;
 
-    private CheckedSecurityStore(ActiveMQServer server, Check check) throws Exception {
+    private CheckedSecurityStore(ActiveMQServer server, Check check, ConnectionLogins logins) throws Exception {
         super(
                 server.getSecurityRepository(),
                 server.getSecurityManager(),
@@ -51,13 +52,14 @@ final class CheckedSecurityStore extends SecurityStoreImpl {
                 0,
                 server);
         this.check = check;
+        this.logins = logins;
         for (Field cache : SHARED) {
             cache.set(this, cache.get(server.getSecurityStore()));
         }
     }
 
     /** The check runs once Artemis has allowed an action. A broker makes a new store at each start, and tells nobody. */
-    static void install(ActiveMQServer server, Check check) {
+    static void install(ActiveMQServer server, Check check, ConnectionLogins logins) {
         SecurityStore present = server.getSecurityStore();
         if (present == null || (present instanceof CheckedSecurityStore checked && checked.check.equals(check))) {
             return;
@@ -65,7 +67,7 @@ final class CheckedSecurityStore extends SecurityStoreImpl {
         try {
             // No check would see the deletions that these filters cause.
             WholeFilters.cutStored(server);
-            CheckedSecurityStore checked = new CheckedSecurityStore(server, check);
+            CheckedSecurityStore checked = new CheckedSecurityStore(server, check, logins);
             if (!STORE.compareAndSet((ActiveMQServerImpl) server, present, (SecurityStore) checked)) {
                 checked.stop();
             }
@@ -85,7 +87,9 @@ final class CheckedSecurityStore extends SecurityStoreImpl {
                 throw new ActiveMQSecurityException(unsafe.getMessage());
             }
         }
-        return super.authenticate(user, password, connection, domain);
+        AuthenticationResult result = super.authenticate(user, password, connection, domain);
+        logins.confirm(connection, user);
+        return result;
     }
 
     @Override

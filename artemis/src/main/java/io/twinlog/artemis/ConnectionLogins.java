@@ -125,6 +125,18 @@ final class ConnectionLogins {
                         .flatMap(tracked -> tracked.loginOf(user)));
     }
 
+    /** Artemis has accepted a login, perhaps from its cache. */
+    void confirm(@Nullable RemotingConnection connection, @Nullable String user) throws ActiveMQSecurityException {
+        if (connection != null && ofOtherProtocols.getIfPresent(connection) != null) {
+            Credentials given = accepted(connection)
+                    .filter(last -> last.user().equals(user))
+                    .orElse(null);
+            if (given != null) {
+                var unused = awaitCheck(connection, given);
+            }
+        }
+    }
+
     void beforeSession(RemotingConnection connection, @Nullable String user) throws ActiveMQSecurityException {
         Credentials given =
                 accepted(connection).filter(last -> last.user().equals(user)).orElse(null);

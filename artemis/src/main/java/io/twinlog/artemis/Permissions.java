@@ -58,6 +58,8 @@ record Permissions(ActiveMQServer server) {
             throws ActiveMQSecurityException {
         if (client instanceof MQTTConnection mqtt && queue != null) {
             requireOfMqtt(mqtt, rights, action, address, queue);
+        } else if (queue != null && CompositeAddress.extractQueueName(queue).startsWith(QueueAliases.RESERVED)) {
+            throw new ActiveMQSecurityException("the name " + queue + " is reserved for an MQTT subscription");
         } else if (!(TO_LISTEN.contains(action) && isAdvisory(client.getProtocolName(), address))
                 || (queue != null && SubscriptionName.of(queue).isPresent())) {
             require(rights, action, address, queue);

@@ -7,10 +7,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import javax.security.auth.Subject;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.ServerSession;
 import org.apache.activemq.artemis.core.settings.impl.ResourceLimitSettings;
+import org.apache.activemq.artemis.spi.core.security.jaas.UserPrincipal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +91,14 @@ final class SessionLimits {
         }
     }
 
-    /** Whether a session of another protocol would take a place that is kept. */
+    /** Whether a session of another protocol would take a place that is kept. A client with a certificate names no user. */
+    boolean keepsTheRest(@Nullable String named, Subject client) {
+        return Stream.concat(
+                        Stream.ofNullable(named),
+                        client.getPrincipals(UserPrincipal.class).stream().map(UserPrincipal::getName))
+                .anyMatch(this::keepsTheRest);
+    }
+
     boolean keepsTheRest(String user) {
         int most = mostSessions(user);
         boolean artemisKnowsAll = kept.isEmpty() && raised.getOrDefault(user, 0) == 0;

@@ -90,12 +90,16 @@ final class Store implements AutoCloseable {
 
     /** Call it before a client can act. */
     void guard() {
-        CheckedSecurityStore.install(server, check);
+        CheckedSecurityStore.install(server, check, connectionLogins);
     }
 
     /** The broker has loaded its own queues. */
     void onActive() {
         Optional.ofNullable(queues).ifPresent(SharedQueues::onActive);
+    }
+
+    boolean mayHaveOtherUsersThan(Store other) {
+        return other.hasTables(settings.tables()) && !other.settings.addresses().equals(settings.addresses());
     }
 
     boolean hasTables(String name) {

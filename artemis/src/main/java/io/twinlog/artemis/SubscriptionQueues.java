@@ -115,6 +115,11 @@ final class SubscriptionQueues {
                 .contains(clientId);
     }
 
+    boolean isAnothers(SimpleString queue, String clientId, boolean isShared) {
+        Use use = uses.get(queue);
+        return use != null && !(use.isShared && isShared) && isUsedBesides(clientId, queue, use);
+    }
+
     /** A connected session gets its subscription only after its consumer. */
     private boolean isUsedBesides(String clientId, SimpleString queue, Use use) {
         return sessionsOf(use)
@@ -198,7 +203,7 @@ final class SubscriptionQueues {
                 .map(item -> item.getSubscription().topicFilter());
     }
 
-    private SimpleString queueOf(String clientId, String filter) {
+    SimpleString queueOf(String clientId, String filter) {
         return SimpleString.of(CompositeAddress.extractQueueName(MQTTUtil.getCoreQueueFromMqttTopic(
                 CompositeAddress.extractAddressName(filter),
                 clientId,

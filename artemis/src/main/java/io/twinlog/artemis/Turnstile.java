@@ -159,7 +159,8 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
             if (message instanceof MqttSubscribeMessage subscribe) {
                 SubscriptionQueues.onSubscribe(context().channel(), sessionId, subscribe);
             }
-            (resends == null ? Optional.of(message) : resends.filter(message)).ifPresent(artemis::read);
+            (resends == null ? Optional.of(message) : resends.filter(message))
+                    .ifPresent(packet -> artemis.read(sessionId, packet));
         } else {
             // The protocol allows exactly one CONNECT, and nothing before it.
             ReferenceCountUtil.release(message);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import javax.security.auth.Subject;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.callback.CallbackHandler;
@@ -72,17 +73,32 @@ public final class TwinlogLoginModule implements LoginModule {
         credentials = new Credentials(user, password, Optional.empty(), null);
         RemotingConnection connection =
                 handler instanceof JaasCallbackHandler broker ? (RemotingConnection) CONNECTION.get(broker) : null;
-        ConnectionLogins logins = TwinlogPlugin.storeOf(tables, connection)
+        Store store = TwinlogPlugin.storeOf(tables, connection)
                 .orElseThrow(
-                        () -> new NoCacheLoginException("no Twinlog plugin with the tables " + tables + " is running"))
-                .connectionLogins;
+                        () -> new NoCacheLoginException("no Twinlog plugin with the tables " + tables + " is running"));
+        ConnectionLogins logins = store.connectionLogins;
         try {
-            credentials = new Credentials(user, password, logins.roles(user, password, connection), logins);
+            credentials = new Credentials(user, password, rolesBy(store, user, password, connection), logins);
             return credentials.roles().orElseThrow(() -> new FailedLoginException("the user or the password is wrong"));
         } catch (TimeoutException outage) {
             credentials = new Credentials(user, password, Optional.empty(), logins);
             throw new NoCacheLoginException(outage.getMessage());
         }
+    }
+
+    /** JAAS does not say which broker a login with no connection is for, so it gets only what the cluster of each would give. */
+    private static Optional<Set<String>> rolesBy(
+            Store store, String user, String password, @Nullable RemotingConnection connection)
+            throws TimeoutException {
+        Optional<Set<String>> roles = store.connectionLogins.roles(user, password, connection);
+        if (!store.connectionLogins.knows(connection)) {
+            for (Store rival : TwinlogPlugin.rivalsOf(store)) {
+                Optional<Set<String>> there = rival.connectionLogins.roles(user, password, connection);
+                roles = roles.flatMap(own ->
+                        there.map(its -> own.stream().filter(its::contains).collect(Collectors.toSet())));
+            }
+        }
+        return roles;
     }
 
     @Override

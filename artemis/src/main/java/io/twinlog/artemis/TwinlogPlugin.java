@@ -4,11 +4,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import java.io.Serializable;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.Message;
@@ -152,10 +154,12 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             connection.getTransportConnection().close();
         } else {
             open.subscriptions.onClient();
-            WholeFilters filters = new WholeFilters(filter -> open.connectionLogins
-                    .loginOf(mqtt, null)
-                    .filter(login -> login.rights().maySubscribe(filter))
-                    .isPresent());
+            WholeFilters filters = new WholeFilters(
+                    filter -> open.connectionLogins
+                            .loginOf(mqtt, null)
+                            .filter(login -> login.rights().maySubscribe(filter))
+                            .isPresent(),
+                    new QueueAliases(server, open.subscriptions));
             ArtemisSide side = new ArtemisSide(server, Objects.requireNonNull(limits), mqtt, artemis, filters);
             HeldPackets held = new HeldPackets(artemis.channel(), open.backlogs, side.mostPacketBytes());
             Turnstile turnstile = new Turnstile(open, side, open.ids, held, open.intake.newTicket());
@@ -185,10 +189,9 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
         if (open == null || connection == null) {
             return;
         }
-        if (user != null
-                && !(connection instanceof MQTTConnection)
+        if (!(connection instanceof MQTTConnection)
                 && connection.getSubject() != null
-                && Objects.requireNonNull(limits).keepsTheRest(user)) {
+                && Objects.requireNonNull(limits).keepsTheRest(user, connection.getSubject())) {
             throw new ActiveMQSecurityException(
                     "the user's remaining sessions are kept for MQTT clients that are connecting");
         }
@@ -303,6 +306,14 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             boolean removeConsumers,
             boolean autoDeleteAddress) {
         Optional.ofNullable(store).ifPresent(open -> open.subscriptions.afterDestroy(queue.getName()));
+    }
+
+    /** Those of the running plugins whose tables have the same name in another cluster. */
+    static List<Store> rivalsOf(Store asked) {
+        return RUNNING.stream()
+                .flatMap(plugin -> Stream.ofNullable(plugin.store))
+                .filter(asked::mayHaveOtherUsersThan)
+                .toList();
     }
 
     /** The store of the connection's broker. For a login with none, that of the oldest running plugin whose tables have this name. */

@@ -18,17 +18,19 @@ import org.apache.activemq.artemis.utils.CompositeAddress;
  * Keeps MQTT filters with {@code ::} from Artemis. It subscribes to the first part with no check of the whole, and at the
  * subscription's end deletes whichever queue the second part names. So it gets the first part, or a filter that is always refused.
  */
-record WholeFilters(Predicate<String> maySubscribe) {
-    MqttMessage screen(MqttMessage packet) {
+record WholeFilters(Predicate<String> maySubscribe, QueueAliases aliases) {
+    MqttMessage screen(String clientId, MqttMessage packet) {
         if (packet instanceof MqttSubscribeMessage asked) {
             List<MqttTopicSubscription> judged = asked.payload().topicSubscriptions().stream()
                     .map(this::judge)
+                    .map(cut ->
+                            new MqttTopicSubscription(aliases.toSubscribe(clientId, cut.topicFilter()), cut.option()))
                     .toList();
             return new MqttSubscribeMessage(
                     asked.fixedHeader(), asked.idAndPropertiesVariableHeader(), new MqttSubscribePayload(judged));
         } else if (packet instanceof MqttUnsubscribeMessage asked) {
             List<String> cut = asked.payload().topics().stream()
-                    .map(CompositeAddress::extractAddressName)
+                    .map(whole -> aliases.toUnsubscribe(clientId, CompositeAddress.extractAddressName(whole)))
                     .toList();
             return new MqttUnsubscribeMessage(
                     asked.fixedHeader(), asked.idAndPropertiesVariableHeader(), new MqttUnsubscribePayload(cut));

@@ -345,14 +345,24 @@ class FleetRulesTest {
 
     @ParameterizedTest
     @CsvSource({"valve,alarms,ANYCAST", "valve,faults,MULTICAST", "crew,$share/crew/alarms,MULTICAST"})
-    void aSubscriptionWhoseQueueIsOnAnotherAddressIsRefused(String owner, String filter, RoutingType type)
+    void aSubscriptionWhoseNameAnotherQueueHasGetsOneOfItsOwn(String owner, String filter, RoutingType type)
             throws Exception {
         String name = owner + "." + filter.substring(filter.lastIndexOf('/') + 1);
         session(east, "office")
                 .createQueue(
                         QueueConfiguration.of(name).setAddress("decoy." + type).setRoutingType(type));
 
-        assertThat(device(east, "valve", "office", true).subscribe(filter)).isEqualTo(REFUSED);
+        String topic = filter.substring(filter.lastIndexOf('/') + 1);
+        Device valve = device(east, "valve", "office", true);
+        assertThat(valve.subscribe(filter)).isEqualTo(1);
+        valve.publish("decoy/" + type, "foreign");
+        valve.publish(topic, "own");
+        assertThat(valve.inbox.take()).isEqualTo("own");
+
+        valve.client.unsubscribe(filter);
+        assertThat(new Permissions(east.server()).queuesOn(SimpleString.of(topic)))
+                .isEmpty();
+        assertThat(east.server().locateQueue(name).getConsumerCount()).isZero();
     }
 
     @Test

@@ -38,6 +38,7 @@ import javax.jms.Session;
 import javax.security.auth.login.AppConfigurationEntry;
 import javax.security.auth.login.AppConfigurationEntry.LoginModuleControlFlag;
 import javax.security.auth.login.Configuration;
+import javax.security.auth.login.LoginException;
 import org.apache.activemq.ActiveMQConnection;
 import org.apache.activemq.ActiveMQConnectionFactory;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
@@ -49,6 +50,7 @@ import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
 import org.apache.activemq.artemis.core.protocol.mqtt.SubscriptionItem;
 import org.apache.activemq.artemis.jms.client.ActiveMQJMSConnectionFactory;
 import org.apache.activemq.artemis.spi.core.security.jaas.GuestLoginModule;
+import org.apache.activemq.artemis.spi.core.security.jaas.JaasCallbackHandler;
 import org.apache.activemq.command.ActiveMQQueue;
 import org.apache.activemq.command.ActiveMQTopic;
 import org.apache.qpid.jms.JmsConnectionFactory;
@@ -381,14 +383,42 @@ class ProtocolRulesTest {
     }
 
     @Test
-    @KnownBug(journal = "a-queue-still-blocks-a-subscription", failsWith = "whether it may subscribe")
-    void noQueueOfAnotherUserBlocksASubscription() throws Exception {
-        fleet.session(broker, "bob")
-                .createQueue(QueueConfiguration.of("pump.alarms").setAddress("own.t"));
+    void nobodyTakesANameThatIsReservedForASubscription() throws Exception {
+        ClientSession session = fleet.session(broker, "office");
+        assertThatThrownBy(() -> session.createQueue(
+                        QueueConfiguration.of("$twinlog-for-group-g.t").setAddress("own.t")))
+                .hasMessageContaining("reserved");
+        assertThat(fleet.device(broker, "$twinlog-for-group-g", "office").subscribe("t"))
+                .isFalse();
+        assertThat(fleet.device(broker, "pump", "office").subscribe("$share/$twinlog-for-group-g/t"))
+                .isFalse();
+    }
 
-        assertThat(fleet.device(broker, "pump", "office").subscribe("alarms"))
-                .as("whether it may subscribe")
-                .isTrue();
+    @Test
+    void aLoginWithNoConnectionMustPassEachClusterOfItsJvm(@TempDir Path folder) throws Exception {
+        Fleet other = new Fleet(folder);
+        try {
+            other.startBroker("other");
+            await(() -> passesWithNoConnection("office"));
+
+            assertThat(passesWithNoConnection("bob")).isFalse();
+        } finally {
+            other.stop();
+        }
+    }
+
+    private static boolean passesWithNoConnection(String user) {
+        TwinlogLoginModule module = new TwinlogLoginModule();
+        module.initialize(
+                new javax.security.auth.Subject(),
+                new JaasCallbackHandler(user, "key", null),
+                Map.of(),
+                Map.of("tables", "fleet"));
+        try {
+            return module.login();
+        } catch (LoginException refusal) {
+            return false;
+        }
     }
 
     @Test

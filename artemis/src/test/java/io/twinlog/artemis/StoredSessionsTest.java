@@ -4,10 +4,12 @@ import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
+import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttUnsubAckMessage;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.twinlog.broker.Login;
@@ -122,8 +124,11 @@ class StoredSessionsTest {
         BareClient other = fleet.device(east, "other::meter", "office");
         assertThat(other.publish("news", "own")).isTrue();
 
-        assertThat(other.subscribe("$share/meter/news")).isFalse();
-        assertThat(other.subscribe("news")).isFalse();
+        assertThat(other.subscribe("$share/meter/news")).isTrue();
+        assertThat(other.subscribe("news")).isTrue();
+        assertThat(east.server().locateQueue("meter.news").getConsumerCount()).isZero();
+        other.close();
+        awaitAbsence("other::meter");
         assertThat(lasting("meter").receive()).isEqualTo("own");
     }
 
@@ -200,6 +205,29 @@ class StoredSessionsTest {
         }
 
         assertThat(heir.receive()).isEqualTo("lost");
+    }
+
+    @Test
+    @KnownBug(journal = "qos-2-is-repeated-at-another-broker", failsWith = "the message after the repeat")
+    void aMessageOfQos2ThatIsRepeatedAtAnotherBrokerArrivesOnce() throws Exception {
+        BareClient reader = fleet.device(east, "ledger", "office");
+        assertThat(reader.subscribe("sales")).isTrue();
+        Fleet.await(() -> west.queuesKnownAs("ledger.sales") == 1);
+        var sale = MqttMessageBuilders.publish()
+                .topicName("sales")
+                .qos(MqttQoS.EXACTLY_ONCE)
+                .messageId(7);
+        lasting("till").send(sale.payload(Unpooled.copiedBuffer("sale", UTF_8)).build());
+        assertThat(reader.receive()).isEqualTo("sale");
+
+        BareClient moved =
+                fleet.opened(BareClient.admitted(west.port(), as("till").build()));
+        assertThat(moved.send(sale.payload(Unpooled.copiedBuffer("sale", UTF_8)).build())
+                        .next(MqttMessageType.PUBREC))
+                .isPresent();
+        assertThat(moved.publish("sales", "end")).isTrue();
+
+        assertThat(reader.receive()).as("the message after the repeat").isEqualTo("end");
     }
 
     private static MqttProperties anHour(MqttPropertyType interval) {

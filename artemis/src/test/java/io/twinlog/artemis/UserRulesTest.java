@@ -123,12 +123,7 @@ class UserRulesTest {
         await("the release", () -> db.get("mqtt_clients", with("id", "gone")).isEmpty());
         db.delete("mqtt_users", with("name", "gone"));
 
-        try {
-            RemotingConnection remembered = coreConnection("gone").getConnection();
-            await("the connection closes", () -> hasEnded(remembered));
-        } catch (ActiveMQException refusedAtOnce) {
-            // Artemis's cache has run out.
-        }
+        assertThatThrownBy(() -> coreConnection("gone")).isInstanceOf(ActiveMQException.class);
         assertThatThrownBy(() -> coreConnection("gone").createSession("gone", "key", false, true, true, false, 0))
                 .isInstanceOf(ActiveMQException.class);
     }

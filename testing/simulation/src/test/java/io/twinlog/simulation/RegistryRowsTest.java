@@ -10,6 +10,7 @@ import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Row;
 import io.twinlog.client.Scan;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -143,6 +145,27 @@ class RegistryRowsTest {
         assertThat(losses).containsExactly(Loss.DISPLACED);
         assertThat(connections(CLIENTS)).containsExactly(second.connection());
         assertThat(connections("queues")).containsExactly(second.connection());
+    }
+
+    @Test
+    @KnownBug(journal = "a-deleted-row-is-found-late", failsWith = "whether both are live")
+    void soItIsAmongManyConnections() {
+        Registry east = open("east", cluster.connect());
+        for (int batch = 0; batch < 40; batch++) {
+            cluster.await(CompletableFuture.allOf(IntStream.range(500 * batch, 500 * (batch + 1))
+                    .mapToObj(i -> east.admitAsync("other-" + i, Arguments.none(), losses::add))
+                    .toArray(CompletableFuture<?>[]::new)));
+        }
+        Registration first = admit(east);
+        Steps delete = new Steps();
+        delete.delete(CLIENTS, with("id", "device"));
+        cluster.await(db.runAsync(delete));
+        Registration second = admit(open("west", cluster.connect()));
+        cluster.runFor(10 * SECOND);
+
+        assertThat(first.isLive() && second.isLive())
+                .as("whether both are live")
+                .isFalse();
     }
 
     @Test
