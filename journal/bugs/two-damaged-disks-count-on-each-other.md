@@ -6,8 +6,8 @@
 
 **Cause.** Each judged by the other's last report, which was from before its damage.
 
-**Fix.** A damaged voter first reports its damage, and counts only on seats that have answered since.
+**Fix.** A damaged voter first reports its damage, and counts only on seats that have answered since. Of two, the first by name goes first, unless the other cannot write.
 
 **Cost.** A rebuild begins a round trip later.
 
-**Test.** `FailingDisksTest.ofTwoDisksThatMeetDamageAtOnceOneKeepsItsVote`
+**Test.** `FailingDisksTest.ofTwoDisksThatMeetDamageAtOnceOneKeepsItsVote` and `ofTwoDamagedDisksOneThatCannotWriteGoesFirst`

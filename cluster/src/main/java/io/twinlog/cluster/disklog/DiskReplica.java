@@ -236,7 +236,7 @@ public final class DiskReplica {
     }
 
     private void noteDamage(Store store, String detail) {
-        damageNotedAt = hasUnreadDamage() ? damageNotedAt : context.now();
+        damageNotedAt = hasUnreadDamage() && writeFailure.lasts() ? damageNotedAt : context.now();
         logDamaged = hasDamagedLog() || store.equals(context.ports.logStore());
         LOG.error("This node's disk is damaged, and is rebuilt as soon as the others can spare its vote: {}", detail);
         unreadDamage = detail;
@@ -606,7 +606,9 @@ public final class DiskReplica {
                 .filter(peer -> peer.report().disk().configuration().equals(voters))
                 // Of two damaged disks, each might otherwise count on the other.
                 .filter(peer -> peer.answeredAfter() > damageNotedAt)
-                .filter(peer -> !peer.report().vouching().damaged() || peer.seat.compareTo(context.name()) > 0)
+                .filter(peer -> !peer.report().vouching().damaged()
+                        || writeFailure.lasts()
+                        || peer.seat.compareTo(context.name()) > 0)
                 .map(Peer::disk)
                 .toList();
         return !voters.isJoint() && voters.hasQuorum(working::contains);

@@ -29,6 +29,11 @@ final class EntryWindow implements AutoCloseable {
         return payload.remaining() > ring.capacityBytes() / 2;
     }
 
+    /** Whether a few such entries would turn the ring over. */
+    boolean isBulky(ByteBuffer payload) {
+        return payload.remaining() > ring.capacityBytes() / 8;
+    }
+
     void append(long index, ByteBuffer payload, boolean givesCopy) {
         boolean goesBeside = givesCopy && isLarge(payload);
         if (beside != null && (goesBeside || !givesCopy)) {

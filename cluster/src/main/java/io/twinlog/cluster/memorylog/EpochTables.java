@@ -129,6 +129,10 @@ public final class EpochTables {
         return entry.payload() != null && window.isLarge(entry.payload());
     }
 
+    boolean isBulky(ByteBuffer payload) {
+        return window.isBulky(payload);
+    }
+
     void apply(Entry entry) {
         if (entry.index() != applied + 1) {
             throw new IllegalStateException("entry " + entry.index() + " does not follow " + applied);

@@ -7,7 +7,7 @@ import io.twinlog.cluster.membership.Peers;
 import java.util.stream.Stream;
 
 /**
- * The {@link EntryWindow} keeps one large entry, so a seat that joins must have each before the next comes. In a stream of
+ * The {@link EntryWindow} holds few large entries, so a seat that joins must have each before the next comes. In a stream of
  * them the leader waits for that. A joiner that takes too long is left to itself for a while, so it cannot set the pace.
  */
 final class JoinerPacer {

@@ -72,7 +72,7 @@ public final class MemoryMember implements PayloadCopier {
     public Logs.Proposal propose(ByteBuffer payload) {
         ByteBuffer copy = copy(group.raft.log().lastIndex() + 1, new ByteSource(payload));
         long index = group.propose(copy);
-        if (tables.isLarge(group.raft.log().entry(index))) {
+        if (tables.isBulky(copy)) {
             pacer.onLargeEntry(index, group.control());
         }
         return new Logs.Proposal(index, copy);

@@ -10,6 +10,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Steps;
 import io.twinlog.node.integrity.VerifyReport;
 import io.twinlog.node.integrity.VerifyReport.Outcome;
@@ -398,13 +399,47 @@ class DivergenceTest extends TamperedCluster {
     @Test
     void aFullComparisonFindsAWrongStoredSchema() {
         SimulatedNode victim = follower();
+        renameStoredColumn(victim);
+
+        expectOnlyDiffering(cluster.verify(), victim);
+        expectRebuildOf(victim);
+    }
+
+    @Test
+    @KnownBug(journal = "a-reset-spreads-a-wrong-schema", failsWith = "the columns that are served")
+    void aWrongStoredSchemaDoesNotOutliveAResetAndAFullComparison() {
+        SimulatedNode victim = cluster.awaitLeader();
+        List<SimulatedNode> seats = cluster.nodesExcept(List.of(replica));
+        cluster.runFor(120 * SECOND);
+        renameStoredColumn(victim);
+        for (int resets = 0;
+                resets == 0 || (resets < 20 && !cluster.awaitLeader().equals(victim));
+                resets++) {
+            seats.forEach(SimulatedNode::kill);
+            seats.forEach(SimulatedNode::start);
+            cluster.awaitReady(seats);
+        }
+
+        assertThat(cluster.verify().outcome()).isEqualTo(Outcome.DIFFERS);
+        cluster.runFor(10 * SECOND);
+
+        assertThat(new String(
+                        cluster.awaitLeader()
+                                .node()
+                                .engine()
+                                .stillMemory()
+                                .schema()
+                                .encode(),
+                        ISO_8859_1))
+                .as("the columns that are served")
+                .doesNotContain("next");
+    }
+
+    private static void renameStoredColumn(SimulatedNode victim) {
         Map.Entry<byte[], byte[]> table = victim.tableDisk().rows().lowerEntry(new byte[] {StoreKeys.ENGINE, 'u'});
         String renamed = new String(table.getValue(), ISO_8859_1).replace("text", "next");
         assertThat(renamed).contains("next");
         victim.tableDisk().tamper(table.getKey(), renamed.getBytes(ISO_8859_1));
-
-        expectOnlyDiffering(cluster.verify(), victim);
-        expectRebuildOf(victim);
     }
 
     @Test

@@ -122,6 +122,24 @@ class FailingDisksTest {
     }
 
     @Test
+    void ofTwoDamagedDisksOneThatCannotWriteGoesFirst() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        all.world.runFor(5 * SECOND);
+        List<ToyNode> damaged = all.followers();
+        damaged.getLast().tableDisk.setFull(true);
+
+        damaged.getFirst()
+                .cluster
+                .onStoreFault(damaged.getFirst().tableStore, Store.Fault.UNREAD_DAMAGE, "a bad block");
+        damaged.getLast().cluster.onStoreFault(damaged.getLast().tableStore, Store.Fault.CORRUPT, "a bad block");
+
+        all.await("one is given up", () -> all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP) == 1, 30 * SECOND);
+        damaged.getLast().tableDisk.setFull(false);
+        all.await("both are rebuilt", () -> all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP) == 2, 60 * SECOND);
+        all.expectAgreement(all.nodes);
+    }
+
+    @Test
     void aLeaderWithDamagedTablesStillFeedsAFollowerFromItsLog() {
         ToyCluster all = withLongLog(3);
         ToyNode leader = all.leader();

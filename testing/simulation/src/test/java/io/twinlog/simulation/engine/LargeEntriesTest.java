@@ -7,6 +7,8 @@ import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Uplink;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LargeEntriesTest extends EngineScenario {
     private static final int MEGABYTE = 1 << 20;
@@ -19,18 +21,19 @@ class LargeEntriesTest extends EngineScenario {
 
     @Test
     void aCopyEndsThoughEntriesLargerThanTheWindowKeepComing() {
-        restartUnderLargeEntries(40, 100 * MILLISECOND);
+        restartUnderLargeEntries(MEGABYTE, 40, 100 * MILLISECOND);
         assertThat(cluster.verify().flawless()).isTrue();
     }
 
-    @Test
-    void aCopyEndsThoughTheyComeFasterThanItsLinkCarriesThem() {
-        restartUnderLargeEntries(100, 0);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aCopyEndsThoughTheyComeFasterThanItsLinkCarriesThem(int perMegabyte) {
+        restartUnderLargeEntries(MEGABYTE / perMegabyte, 100 * perMegabyte, 0);
         cluster.runFor(2000 * MILLISECOND);
         assertThat(cluster.verify().flawless()).isTrue();
     }
 
-    private void restartUnderLargeEntries(int rounds, long pause) {
+    private void restartUnderLargeEntries(int bytes, int rounds, long pause) {
         load(
                 10_000,
                 (steps, number) -> steps.put(MEMORY, id(numbered(number)).and("data", new byte[1000]))
@@ -41,8 +44,8 @@ class LargeEntriesTest extends EngineScenario {
         joiner.start();
 
         for (int round = 0; round < rounds && !joiner.ready(); round++) {
-            run(steps -> steps.put(MEMORY, id("large").and("data", new byte[MEGABYTE]))
-                    .quiet());
+            run(steps ->
+                    steps.put(MEMORY, id("large").and("data", new byte[bytes])).quiet());
             cluster.runFor(pause);
         }
 
