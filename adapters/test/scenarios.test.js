@@ -224,14 +224,11 @@ describe("Every kind of broker follows the same rules", { timeout: 900_000 }, ()
     assert.deepEqual(office.received, ["dead lost"]);
   }
 
-  const todo = "journal/bugs/a-delayed-will-outlasts-a-visit-elsewhere.md";
-  test("artemis: a delayed will is dropped if its device is back on another broker", { todo }, () =>
-    assertNoWillAfterAMove("moved", 1, true),
-  );
+  test("artemis: a delayed will is dropped if its device is back on another broker", () =>
+    assertNoWillAfterAMove("moved", 1, true));
 
-  test("artemis: a delayed will is dropped if its device has been back", { todo }, () =>
-    assertNoWillAfterAMove("visitor", 2, false),
-  );
+  test("artemis: a delayed will is dropped if its device has been back", () =>
+    assertNoWillAfterAMove("visitor", 2, false));
 
   describe("after a restore", () => {
     before(async () => {
