@@ -6,7 +6,7 @@
 
 **Cause.** The share was counted only as a whole.
 
-**Fix.** Of its last quarter, no credential may hold more than is still free (`RecordReserve`). The lock manager counts that by itself, so after a failover each credential gets another such part of what is left.
+**Fix.** Of its last quarter, no credential may hold more than is still free (`RecordReserve`). The count [outlasts a failover](a-failover-gives-more-room-for-keys.md).
 
 **Test.** `MemoryLimitTest.oneCallersKeysLeaveRoomForAnothers`.
 

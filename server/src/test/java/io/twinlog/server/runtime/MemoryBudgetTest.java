@@ -3,6 +3,7 @@ package io.twinlog.server.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.storage.offheap.AddressSpace;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +36,16 @@ class MemoryBudgetTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> MemoryBudget.within(availableMib << 20, setting))
                 .withMessageContaining("only " + availableMib + " MiB");
+    }
+
+    @Test
+    @KnownBug(journal = "a-node-can-pass-its-memory", failsWith = "what full tables leave of the container")
+    void theDefaultLeavesSomeOfItsContainerFree() {
+        long limit = 2L << 30;
+
+        assertThat(limit - MemoryBudget.within(limit, null).totalBytes())
+                .as("what full tables leave of the container")
+                .isPositive();
     }
 
     @Test
