@@ -200,7 +200,9 @@ public final class Watch implements AutoCloseable {
 
         @Override
         public boolean isPaused() {
-            return subscription.awaitsRoom() || filler.isPaused();
+            return subscription.awaitsRoom()
+                    || filler.isPaused()
+                    || (filler.isFilling() && subscription.isFed(calls.timing()));
         }
 
         @Override

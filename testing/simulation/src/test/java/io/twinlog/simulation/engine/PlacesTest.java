@@ -161,6 +161,20 @@ class PlacesTest extends EngineScenario {
         cluster.await("its turn", () -> !watch.isPaused());
     }
 
+    @Test
+    void aWatchThatFillsAGapIsPausedWhileItsNodeAnswers() {
+        Version start = await(increment(db, "a", DISK)).version();
+        await(increment(db, "a", DISK));
+        reset();
+        await(increment(db, "a", DISK));
+        cluster.nodes().forEach(node -> node.disks().forEach(disk -> disk.hang(SECOND / 2, true)));
+        Watch watch = await(db.watchAsync(DISK, List.of(), start, _ -> {}));
+        cluster.runFor(SECOND / 5);
+
+        assertThat(watch.isPaused()).isTrue();
+        cluster.await("the changes", () -> watch.isFollowing() && !watch.isPaused());
+    }
+
     /** Each begins before the last, so no read serves two. */
     private static void readOneByOne(RawSession session, List<Version> versions) {
         List<Version> back = versions.reversed();
