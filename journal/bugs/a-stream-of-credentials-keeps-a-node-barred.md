@@ -5,4 +5,4 @@
 - **Cause.** A node that [takes only root](x2-node-that-cannot-read-the-credentials.md) threw away each read during which the credentials had changed.
 - **Fix.** Any read that takes under 3 s counts, as it does on a node that keeps up. While such a read is under way, the node confirms a revocation by withholding that credential, since the read may lack it.
 - **Test.** `RevokedTokensTest.aBarEndsThoughEachReadMeetsAChangeAndNoConfirmedRevocationIsUndone`
-- **Cost.** None. A node that needs over 3 s for every read still waits for a pause in the changes.
+- **Cost.** None. [Slower reads](a-slow-seat-stays-barred.md) were mended later.

@@ -24,6 +24,7 @@ import io.twinlog.transactions.state.MemoryState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,7 @@ public final class CredentialReader {
     private static final Logger LOG = LoggerFactory.getLogger(CredentialReader.class);
     private static final int TIMEOUT_MILLIS = 5_000;
     private static final int MOST_WITHHELD = 256;
-    private static final int MOST_WITHHELD_AT_REPLICA = 32_768;
+    private static final int MOST_TRACKED = 32_768;
     private static final String NO_SEAT = "this node has no seat in the cluster";
     private static final String UNRECORDED =
             "the lock manager has yet to record on disk that this node holds the credentials";
@@ -66,6 +67,7 @@ public final class CredentialReader {
      * @param lateChanges how many changes it has learned of late
      * @param mayHold see {@link HolderRecord#keep}
      * @param provedAt it has applied all that was acknowledged by then
+     * @param tracking stays the same while a slow seat withholds each credential that changes. Otherwise it is empty
      */
     private record Standing(
             Version applied,
@@ -74,7 +76,13 @@ public final class CredentialReader {
             boolean follows,
             boolean removed,
             boolean mayHold,
-            long provedAt) {}
+            long provedAt,
+            List<Object> tracking) {
+        /** Whether every credential that has changed since then has been withheld. */
+        boolean hasTrackedSince(Standing earlier) {
+            return !tracking.isEmpty() && tracking.equals(earlier.tracking);
+        }
+    }
 
     private final Node running;
     private final Clock clock;
@@ -86,13 +94,16 @@ public final class CredentialReader {
     private long sequence;
     private int refreshesWaited;
     private boolean reading;
-    private Standing standing = new Standing(new Version(0, 0), new Object(), 0, false, false, false, Long.MIN_VALUE);
+    private Standing standing =
+            new Standing(new Version(0, 0), new Object(), 0, false, false, false, Long.MIN_VALUE, List.of());
     private Standing beingRead = standing;
+    private Standing lastRead = standing;
     private @Nullable Object changeRead;
     private int unreadMillis;
     /** How long the present read has taken, with all its pages. */
     private int readMillis;
 
+    private volatile boolean isSlow;
     private volatile Version safeThrough = new Version(0, 0);
 
     /** The credentials that are in effect include all that were acknowledged by then. */
@@ -106,6 +117,7 @@ public final class CredentialReader {
     private boolean joining = true;
     private boolean mayHold;
     private boolean leaving;
+    private @Nullable Object slowSpell;
 
     public CredentialReader(Node running, Clock clock, Credentials credentials, boolean isReplica) {
         this.running = running;
@@ -118,9 +130,10 @@ public final class CredentialReader {
         credentials.refuseForGoodOnlyIf(
                 () -> clock.nowNanos() < completeAt + TimeUnit.MILLISECONDS.toNanos(SPREAD_MILLIS));
         running.engine().memory().credentialChanges().listen(this::onChange);
-        if (isReplica) {
-            running.engine().memory().credentialChanges().listenForRows(this::onRowsAtReplica, this::barUntilRead);
-        }
+        running.engine()
+                .memory()
+                .credentialChanges()
+                .listenForRows(this::onRows, isReplica ? this::barUntilRead : () -> {});
     }
 
     /** Returns true once this node takes no token of that credential as it was before the version. Any thread may call it. */
@@ -135,8 +148,11 @@ public final class CredentialReader {
         }
     }
 
-    /** No command tells a replica of a change, and it cannot know how late its feed is. */
-    private void onRowsAtReplica(List<byte[]> keys, Version change) {
+    /** No command tells a replica of a change, and it cannot know how late its feed is. A slow seat cannot read a change in time. */
+    private void onRows(List<byte[]> keys, Version change) {
+        if (!isReplica && slowSpell == null) {
+            return;
+        }
         Set<String> names = new HashSet<>();
         for (byte[] key : keys) {
             if (Keys.decode(key).getFirst() instanceof Value.Text(String row)) {
@@ -144,7 +160,7 @@ public final class CredentialReader {
                 names.add(mark < 0 ? row : row.substring(0, mark));
             }
         }
-        if (!credentials.withhold(names, change, MOST_WITHHELD_AT_REPLICA)) {
+        if (!credentials.withhold(names, change, MOST_TRACKED)) {
             barUntilRead();
         }
     }
@@ -194,6 +210,7 @@ public final class CredentialReader {
         } else {
             mayHold = running.holderRecord().keep();
         }
+        slowSpell = isSlow ? Objects.requireNonNullElseGet(slowSpell, Object::new) : null;
         Standing now = new Standing(
                 new Version(memory.epoch(), memory.committed().position()),
                 memory.credentialChanges().latest(),
@@ -201,7 +218,10 @@ public final class CredentialReader {
                 running.engine().isWhole(),
                 removed,
                 mayHold,
-                provedAt);
+                provedAt,
+                slowSpell == null
+                        ? List.of()
+                        : List.of(slowSpell, memory.credentialChanges().latestOfAllRows()));
         worker.execute(() -> refresh(now));
         if (now.follows) {
             running.engine().whenCurrent(memory, () -> onProved(time));
@@ -242,7 +262,7 @@ public final class CredentialReader {
         if (now.change.equals(changeRead)) {
             safeThrough = now.applied;
             credentials.onReadThrough(now.applied);
-        } else if (now.follows || unreadMillis > 0) {
+        } else if ((now.follows || unreadMillis > 0) && !now.hasTrackedSince(lastRead)) {
             unreadMillis = Math.min(unreadMillis, GRACE_MILLIS) + REFRESH_MILLIS;
         }
         if (isBarred()) {
@@ -272,9 +292,14 @@ public final class CredentialReader {
 
     private void onRead(CredentialRows rows) {
         // Each change has the whole grace, or a stream of them would bar a node that keeps up.
-        if (unreadMillis <= GRACE_MILLIS || !isReadLate() || standing.change.equals(beingRead.change)) {
+        if (unreadMillis <= GRACE_MILLIS
+                || !isReadLate()
+                || standing.change.equals(beingRead.change)
+                || standing.hasTrackedSince(beingRead)) {
             unreadMillis = 0;
         }
+        isSlow = isReadLate();
+        lastRead = beingRead;
         // What a barred node reads takes no effect, so it must be read again.
         boolean takesEffect = beingRead.mayHold && !isBarred();
         changeRead = takesEffect ? beingRead.change : null;
@@ -310,6 +335,7 @@ public final class CredentialReader {
     }
 
     private void receive(Reply reply) {
+
         if (reply instanceof Reply.Failed failed && failed.sequence() == sequence) {
             reading = false;
             if (failed.code() == ErrorCode.NO_SUCH_TABLE) {

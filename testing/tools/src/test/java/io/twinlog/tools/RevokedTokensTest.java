@@ -261,6 +261,31 @@ class RevokedTokensTest {
     }
 
     @Test
+    void aSeatWhoseEveryReadIsLateWithholdsOnlyWhatChanges() {
+        for (int first = 0; first < 9 * Limits.SCAN_ROWS; first += Limits.SCAN_ROWS) {
+            add(IntStream.range(first, first + Limits.SCAN_ROWS)
+                    .mapToObj(number -> "device" + number)
+                    .toList());
+        }
+        cluster.runFor(SECOND);
+        SimulatedNode slow = follower();
+        slow.tableDisk().setScanTime(400 * MILLISECOND);
+        for (int number = 0; number < 150; number++) {
+            delete("device" + number);
+            cluster.runFor(200 * MILLISECOND);
+            if (number >= 100) {
+                assertThat(takes(slow, "good")).isTrue();
+                assertThat(takes(slow, "device" + number)).isFalse();
+            }
+        }
+        assertThat(IntStream.range(0, 150)).noneMatch(number -> takes(slow, "device" + number));
+
+        cluster.await(db.tables().dropAsync(TABLE));
+        cluster.runFor(4 * SECOND);
+        assertThat(takes(slow, "good")).isFalse();
+    }
+
+    @Test
     void aReplicaThatIsCutOffServesOnAndStaysRecordedOverAReset() {
         cluster.isolate(List.of(replica));
         seats.forEach(SimulatedNode::cutPower);

@@ -21,6 +21,7 @@ public final class CredentialChanges {
     private @Nullable Table table;
     private boolean withheld;
     private Object latest = new Object();
+    private Object latestOfAllRows = latest;
     private Runnable listener = () -> {};
     private @Nullable RowListener rowListener;
     private Runnable gapListener = () -> {};
@@ -48,12 +49,17 @@ public final class CredentialChanges {
         return latest;
     }
 
+    /** The same for the changes of which a {@link RowListener} does not hear. */
+    public Object latestOfAllRows() {
+        return latestOfAllRows;
+    }
+
     @SuppressWarnings("ReferenceEquality") // A schema is never changed in place.
     void onSchema(Schema schema) {
         if (schema != knownSchema) {
             Table now = schema.find(TABLE).orElse(null);
             if (now != table) {
-                onChange();
+                onChangeOfAllRows();
             }
             table = now;
             knownSchema = schema;
@@ -65,7 +71,7 @@ public final class CredentialChanges {
         boolean before = withheld;
         withheld = table != null && quarantine.tables().containsKey(TableRef.of(table));
         if (withheld && !before) {
-            onChange();
+            onChangeOfAllRows();
         }
     }
 
@@ -90,8 +96,13 @@ public final class CredentialChanges {
     }
 
     void onGap() {
-        onChange();
+        onChangeOfAllRows();
         gapListener.run();
+    }
+
+    private void onChangeOfAllRows() {
+        latestOfAllRows = new Object();
+        onChange();
     }
 
     private void onChange() {
