@@ -5,4 +5,4 @@
 - **Cause.** `KeptResults.withoutDropped` left `Tally.last`, which is an index entry. The tally does not say of which index.
 - **Fix.** A record notes which columns were indexed. Once one of those is dropped, only the row's key is left of the entry. For an older record, any dropped column counts.
 - **Test.** `KeptResultsTest`: `aCountThatEndedInAnIndexKeepsNoValueOfADroppedColumn` and `itKeepsItsEndIfAColumnOfNoIndexIsDropped`. On a process the value was gone from the record and the backup.
-- **Cost.** Up to 8 bytes for each table in a record. If the count went by another index of that table, its repeat has the right count, but its `next` lacks the indexed columns too.
+- **Cost.** Up to 8 bytes for each table in a record. It also [cut the ends of other counts](a-kept-count-loses-its-end.md) at first.

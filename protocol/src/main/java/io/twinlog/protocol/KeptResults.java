@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The column {@code results} of a keyed request's record: a version, and then {@link Results}. The tables of their rows follow as they
  * were then, each as a tally of a step that no program has. One that does not fit has only a checksum of its names, as the tally's count.
- * The count of one that fits has a bit for each of its indexed columns.
+ * The count of one that fits has a bit for each of its indexed columns. Last comes a tally of table zero for each step that tells where it
+ * ended, with the bits of its own index. Records of release 0.6 lack those.
  *
  * @param steps null if they are withheld
  */
@@ -49,9 +51,14 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
         return new KeptResults(version, steps, tables);
     }
 
-    /** What to append to these results, so that their columns keep the names of their time. */
-    public static byte[] tablesOf(byte[] results, Schema schema) {
-        List<Table> tables = tablesToName(Results.read(results)).stream()
+    /**
+     * What to append to these results, so that their columns keep the names of their time.
+     *
+     * @param indexedByStep {@link #slotsOf} the index of each step that goes by one
+     */
+    public static byte[] tablesOf(byte[] results, Schema schema, Map<Integer, Long> indexedByStep) {
+        List<StepResult> steps = Results.read(results);
+        List<Table> tables = tablesToName(steps).stream()
                 .flatMap(id -> Stream.ofNullable(schema.withId(id)))
                 .toList();
         ByteSink out = new ByteSink();
@@ -64,6 +71,10 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
                 Results.writeTally(out, TABLE_STEP, table.id(), checksumOfNames(table), null);
             }
         }
+        steps.stream()
+                .filter(KeptResults::hasEnd)
+                .forEach(step ->
+                        Results.writeTally(out, TABLE_STEP, 0, indexedByStep.getOrDefault(step.step(), 0L), null));
         return out.toByteArray();
     }
 
@@ -77,9 +88,20 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
     }
 
     private static long indexedSlots(Table table) {
-        return bitsOf(table.indexes().stream()
-                .flatMap(index -> index.definition().columns().stream())
-                .mapToInt(table::slotOf));
+        return table.indexes().stream()
+                .mapToLong(index -> slotsOf(table, index))
+                .reduce(0, (some, more) -> some | more);
+    }
+
+    /** A bit for each column of the index. */
+    public static long slotsOf(Table table, Index index) {
+        return bitsOf(index.definition().columns().stream().mapToInt(table::slotOf));
+    }
+
+    private static boolean hasEnd(StepResult step) {
+        return step.step() != TABLE_STEP
+                && ((step instanceof StepResult.Rows page && page.last() != null)
+                        || (step instanceof StepResult.Tally tally && tally.last() != null));
     }
 
     /** Far slots share their bits with near ones. */
@@ -129,6 +151,11 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
         try {
             List<StepResult> steps = Results.read(Arrays.copyOfRange(kept, Version.BYTES, kept.length));
             Map<Integer, Long> indexed = indexedSlotsIn(steps);
+            Iterator<Long> ofEnds = steps.stream()
+                    .filter(step ->
+                            step.step() == TABLE_STEP && step instanceof StepResult.Tally && tableIdOf(step) == 0)
+                    .map(step -> ((StepResult.Tally) step).count())
+                    .iterator();
             for (StepResult step : steps) {
                 Table table = step.step() == TABLE_STEP ? null : schema.withId(tableIdOf(step));
                 if (table == null ? step.step() != TABLE_STEP && showsRows(step) : !mayRead.test(table.name())) {
@@ -136,8 +163,9 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
                 } else if (hasLostItsNames(step, schema) || quotesWhatIsGone(step, table)) {
                     return withheld(kept);
                 }
-                Results.write(
-                        out, table == null ? step : withoutDropped(step, table, indexed.getOrDefault(table.id(), -1L)));
+                long slots =
+                        hasEnd(step) && ofEnds.hasNext() ? ofEnds.next() : indexed.getOrDefault(tableIdOf(step), -1L);
+                Results.write(out, table == null ? step : withoutDropped(step, table, slots));
             }
             return out.toByteArray();
         } catch (MalformedException | IndexOutOfBoundsException notResults) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class KeptResultsTest {
@@ -42,9 +43,16 @@ class KeptResultsTest {
         byte[] kept = new ByteSink()
                 .writeRaw(new byte[Version.BYTES])
                 .writeRaw(results.toByteArray())
-                .toByteArrayWith(KeptResults.tablesOf(results.toByteArray(), Schema.ofOnly(keptTables)));
+                .toByteArrayWith(tablesAsOfRelease06(results.toByteArray(), keptTables));
         byte[] shown = KeptResults.redact(kept, Schema.ofOnly(List.of(now)), table -> true);
         return Keys.decode(((StepResult.Tally) KeptResults.read(shown).steps().get(0)).last());
+    }
+
+    private static byte[] tablesAsOfRelease06(byte[] results, List<Table> tables) {
+        List<StepResult> tallies = Results.read(KeptResults.tablesOf(results, Schema.ofOnly(tables), Map.of()));
+        ByteSink out = new ByteSink();
+        tallies.subList(0, tables.size()).forEach(tally -> Results.write(out, tally));
+        return out.toByteArray();
     }
 
     /** A writer may put anything in its own records. */

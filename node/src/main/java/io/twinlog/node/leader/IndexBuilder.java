@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
-/** Fills the indexes that are being built, one at a time and page by page. A new lock manager goes on from the last note. */
+/** Fills the indexes that are being built, the oldest first and page by page. A new lock manager goes on from the last note. */
 final class IndexBuilder {
     private static final Logger LOG = NodeLog.of(IndexBuilder.class);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -83,9 +83,15 @@ final class IndexBuilder {
             return;
         }
         Schema schema = context.memory().schema();
+        int oldest = schema.tables().stream()
+                .flatMap(table -> table.indexes().stream())
+                .filter(index -> index.state() == Index.State.BUILDING)
+                .mapToInt(Index::id)
+                .min()
+                .orElse(0);
         for (Table table : schema.tables()) {
             for (Index index : table.indexes()) {
-                if (index.state() == Index.State.BUILDING) {
+                if (index.id() == oldest) {
                     step(table, index);
                     return;
                 }

@@ -6,6 +6,7 @@ import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Index;
+import io.twinlog.protocol.KeptResults;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Redaction;
@@ -62,6 +63,8 @@ final class Compiler {
 
     /** The steps that find a number of rows. */
     private final BitSet counting = new BitSet();
+
+    private final Map<Integer, Long> indexedByStep = new HashMap<>();
 
     /** Null unless a filter of its rows is being compiled. */
     private @Nullable Table filtered;
@@ -295,6 +298,7 @@ final class Compiler {
         List<String> order = table.orderOf(step.index());
         if (index != null) {
             checkReady(table, index);
+            indexedByStep.put(number, KeptResults.slotsOf(table, index));
         }
         CompiledKey after = leading(table, order, step.after(), Map.of());
         if (after.length() > 0 && after.length() < order.size()) {
@@ -498,7 +502,8 @@ final class Compiler {
             }
             case Expression.Context context -> {
                 Table written = rowTables.getLast();
-                yield new Operand.Context(context, written != null && KeyedRequests.isTable(written.name()));
+                yield new Operand.Context(
+                        context, written != null && KeyedRequests.isTable(written.name()), indexedByStep);
             }
             case Expression.Sum sum -> new Operand.Sum(operand(sum.left()), operand(sum.right()));
             case Expression.Concat concat -> new Operand.Concat(operand(concat.left()), operand(concat.right()));

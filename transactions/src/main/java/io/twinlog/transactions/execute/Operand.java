@@ -10,6 +10,7 @@ import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Expression;
 import java.util.Arrays;
+import java.util.Map;
 
 /** A compiled {@link io.twinlog.protocol.program.Expression}. */
 sealed interface Operand {
@@ -101,7 +102,7 @@ sealed interface Operand {
     }
 
     /** @param inRecord whether it goes into a keyed request's record, where results are followed by their tables */
-    record Context(Expression.Context what, boolean inRecord) implements Operand {
+    record Context(Expression.Context what, boolean inRecord, Map<Integer, Long> indexedByStep) implements Operand {
         @Override
         public int evaluate(CallFrame frame) {
             int offset = frame.memory.size();
@@ -117,7 +118,8 @@ sealed interface Operand {
                 byte[] tables = inRecord
                         ? KeptResults.tablesOf(
                                 Arrays.copyOf(results.array(), results.size()),
-                                frame.state().schema())
+                                frame.state().schema(),
+                                indexedByStep)
                         : new byte[0];
                 frame.memory
                         .writeByte(Values.BYTES)

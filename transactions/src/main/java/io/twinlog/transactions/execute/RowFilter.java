@@ -4,6 +4,7 @@ import io.twinlog.protocol.Table;
 import io.twinlog.storage.memory.RowKey;
 import io.twinlog.transactions.state.AddedColumns;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,9 @@ record RowFilter(
         frame.memory.writeRaw(literals);
     }
 
-    boolean passes(CallFrame frame, Workspace workspace, byte[] row, int keyLength, int valueLength) {
+    /** @param onFilled hears how many bytes of defaults the row has gained */
+    boolean passes(
+            CallFrame frame, Workspace workspace, byte[] row, int keyLength, int valueLength, IntConsumer onFilled) {
         int start = frame.memory.size();
         if (redacted == null) {
             frame.memory.writeRaw(row, keyLength, valueLength);
@@ -43,7 +46,9 @@ record RowFilter(
             frame.memory.writeRaw(frame.redact(redacted, value, workspace));
         }
         if (added != null) {
+            int storedEnd = frame.memory.size();
             var _ = added.complete(frame.memory, start);
+            onFilled.accept(frame.memory.size() - storedEnd);
         }
         frame.found(step, new RowKey(row, 0, keyLength), start);
         boolean passes = CompiledCondition.holds(check, frame);

@@ -11,6 +11,7 @@ import io.twinlog.transactions.state.IndexedColumns;
 import io.twinlog.transactions.state.TableRef;
 import io.twinlog.transactions.state.Writes;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -66,10 +67,11 @@ record ScanAction(
             RowFilter test, CallFrame frame, Workspace workspace, int mostRows, int mostBytes, RowVisitor visitor) {
         test.loadLiterals(frame);
         Quota tested = new Quota(mostRows, mostBytes);
+        IntConsumer onFilled = tested::addBytes;
         ByteSink last = new ByteSink();
         boolean complete = visit(frame, workspace, mostRows, mostBytes, (row, keyLength, valueLength) -> {
             if (!tested.take(keyLength + valueLength)
-                    || (test.passes(frame, workspace, row, keyLength, valueLength)
+                    || (test.passes(frame, workspace, row, keyLength, valueLength, onFilled)
                             && !visitor.visit(row, keyLength, valueLength))) {
                 return false;
             }
@@ -131,6 +133,10 @@ record ScanAction(
         Quota(int limit, int mostBytes) {
             this.limit = limit;
             this.mostBytes = mostBytes;
+        }
+
+        final void addBytes(int more) {
+            bytes += more;
         }
 
         final boolean take(int rowBytes) {

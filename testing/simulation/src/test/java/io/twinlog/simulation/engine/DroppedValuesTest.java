@@ -1,6 +1,7 @@
 package io.twinlog.simulation.engine;
 
 import static io.twinlog.client.Columns.with;
+import static io.twinlog.protocol.program.Condition.Relation.GE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Arguments;
@@ -12,6 +13,7 @@ import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.KeyedRequests;
+import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Version;
@@ -19,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -131,5 +134,34 @@ class DroppedValuesTest extends EngineScenario {
         assertThat(await(db.reads().countAsync(records.where(with("results", stored)))))
                 .isZero();
         assertThat(list(records.where(with("results", shown)))).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"count", "data"})
+    void aKeptPageLosesOnlyTheEndThatHasADroppedColumn(String index) {
+        for (String column : List.of("count", "data")) {
+            await(db.tables().createIndexAsync(DISK, new IndexDefinition(column, List.of(column), false)));
+        }
+        putSecret(DISK);
+        run(steps -> steps.put(DISK, row("b", 2).and("data", new byte[] {Byte.MAX_VALUE})));
+        var program = steps(steps -> {
+                    steps.scan(Scan.of(DISK)
+                            .index(index)
+                            .where(GE, with("count", 0))
+                            .limit(1));
+                    steps.put(DISK, row("c", 3));
+                })
+                .prepare();
+        Supplier<byte[]> end =
+                () -> ((StepResult.Rows) await(db.keyed("count", new byte[0]).runAsync(program, Arguments.none()))
+                                .steps()
+                                .getFirst())
+                        .last();
+        byte[] first = end.get();
+        await(db.tables().dropIndexAsync(DISK, "data"));
+        dropSecret(DISK);
+
+        assertThat(Keys.decode(first)).hasSize(2);
+        assertThat(Keys.decode(end.get())).isEqualTo(Keys.decode(first).subList(index.equals("data") ? 1 : 0, 2));
     }
 }

@@ -12,6 +12,7 @@ import io.twinlog.client.TableBuilder;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
@@ -171,5 +172,44 @@ class QueryTest extends EngineScenario {
                 db.reads().scanAsync(Scan.of(MEMORY).startsWith(with("data", new byte[1]))),
                 ErrorCode.BAD_REQUEST,
                 "A filter can");
+    }
+
+    @Test
+    void longDefaultsEndAFilteredPageSooner() {
+        load(20_000, (steps, number) -> steps.put(MEMORY, row(numbered(number), 1)));
+        TableChange wider = TableChange.NONE;
+        for (int column = 0; column < 6; column++) {
+            wider = wider.add("long" + column, ColumnType.STRING, Value.of("x".repeat(700)));
+        }
+        await(db.tables().changeAsync(MEMORY, wider));
+
+        assertThat(await(db.reads().countAsync(Scan.of(MEMORY).where(with("count", 1)))))
+                .isEqualTo(20_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anIndexIsNotOvertakenByLaterOnes(boolean reversed) {
+        List<String> tables = List.of("a", "b");
+        for (String table : tables) {
+            create(counters(TableBuilder.diskTable(table)));
+            load(20_000, (steps, number) -> steps.put(table, row(numbered(number), number)));
+        }
+        List<String> asked = reversed ? tables.reversed() : tables;
+        for (String table : asked) {
+            var _ = db.tables().createIndexAsync(table, new IndexDefinition("by_count", List.of("count"), false));
+            cluster.await("its build begins", () -> !statesOfIndexes(table).isEmpty());
+        }
+        assertThat(statesOfIndexes(asked.getFirst())).containsExactly(Index.State.BUILDING);
+
+        cluster.await(
+                "the later is ready", () -> statesOfIndexes(asked.getLast()).contains(Index.State.READY));
+        assertThat(statesOfIndexes(asked.getFirst())).containsExactly(Index.State.READY);
+    }
+
+    private List<Index.State> statesOfIndexes(String table) {
+        return cluster.nodes().getFirst().node().disk().schema().table(table).indexes().stream()
+                .map(Index::state)
+                .toList();
     }
 }
