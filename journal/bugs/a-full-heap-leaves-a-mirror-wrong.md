@@ -6,7 +6,7 @@
 
 **Cause.** The client's threads reported the error and went on, without the rest of a batch or of the bytes that they had read. Chains of timers that each set the next were broken.
 
-**Fix.** An error while reading ends the connection. A watch moves on only once its listener has the batch, and reports a gap if it cannot decode one. A mirror whose work was cut short stops advancing and starts a new feed. A new call or look-up restarts a timer that was lost. A single call whose answer meets the full heap just as it is handed over may still never complete.
+**Fix.** An error while reading ends the connection. A watch moves on only once its listener has the batch, and reports a gap if it cannot decode one. A mirror whose work was cut short stops advancing and starts a new feed. A new call or look-up restarts a timer that was lost. [Single calls](an-answer-meets-a-full-heap.md) were mended later.
 
 **Test.** `FullHeapTest`.
 

@@ -6,4 +6,4 @@
 - **Fix.** Only an answer or a lock manager binds it. Before that, it gives a cluster up if most of its seats belong to another, and forgets the schema that it was told.
   It then starts again from the addresses that the application gave. It turns to no cluster that it found only through a list of seats, since that could be anybody's.
 - **Test.** In `RefusalTest`: `aNewClientFindsTheRestoredClusterThoughItsFirstAddressWasLeftBehind` and `aNewClientTurnsToNoClusterAtAddressesThatItWasNotGiven`.
-- **Cost.** None. A stale read or a status that the old seat answers still binds the client to it.
+- **Cost.** None. [Stale reads](a-stale-read-binds-a-client-to-an-old-seat.md) were mended later.

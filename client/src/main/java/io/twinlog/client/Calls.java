@@ -177,6 +177,7 @@ record Calls(
     private final class Submission extends Call implements Runnable, Warmable {
         private final Callback callback;
         private final boolean needsLevel5;
+        private boolean answered;
 
         Submission(
                 Command command,
@@ -245,6 +246,10 @@ record Calls(
         }
 
         private void answer(@Nullable Result result, @Nullable TwinlogException error) {
+            if (answered) {
+                return;
+            }
+            answered = true;
             client.backlog.remove(weight());
             try {
                 callback.onAnswer(result, error);

@@ -1,8 +1,10 @@
 package io.twinlog.client;
 
 import io.twinlog.client.internal.Timing;
+import io.twinlog.protocol.ChangePage;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.HistoryId;
+import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.wire.Wire;
@@ -67,13 +69,32 @@ final class ChangeFeed implements Watch.Source {
                     ErrorCode.BAD_REQUEST, "version " + after + " is in the future; the latest is " + now);
         }
         reader.through = now;
-        return reader.readPage(now, false).thenApply(empty -> {
-            begunUnder = calls.core().catalog().newest();
-            reader.noteNode(empty.seen());
-            reader.through = after == null ? now : after;
-            followingUntil = calls.timing().now() + LONGEST_SILENCE;
-            return reader.through;
-        });
+        return reader.readPage(now, false)
+                .exceptionallyCompose(this::unlessDropped)
+                .thenApply(empty -> {
+                    begunUnder = calls.core().catalog().newest();
+                    reader.noteNode(empty.seen());
+                    reader.through = after == null ? now : after;
+                    followingUntil = calls.timing().now() + LONGEST_SILENCE;
+                    return reader.through;
+                });
+    }
+
+    /** A memory table may have taken the name of one that the watch is meant for. The first poll then tells of the drop. */
+    private CompletableFuture<ChangePage> unlessDropped(Throwable refusal) {
+        if (after == null || !has(refusal, ErrorCode.BAD_REQUEST)) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+        reader.through = after;
+        ChangePage unknown = ChangePage.gapThrough(after, HistoryPosition.UNKNOWN);
+        return reader.readPage(after, false)
+                .exceptionallyCompose(error -> has(error, ErrorCode.NO_SUCH_TABLE)
+                        ? CompletableFuture.completedFuture(unknown)
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    private static boolean has(Throwable error, ErrorCode code) {
+        return TwinlogException.unwrap(error) instanceof TwinlogException refusal && refusal.code() == code;
     }
 
     void poll() {

@@ -1,16 +1,19 @@
 package io.twinlog.client;
 
 import io.twinlog.client.internal.ColumnNames;
+import io.twinlog.client.internal.Timing;
 import io.twinlog.protocol.ChangePage;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.HistoryPosition;
+import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.wire.ChangePageCodec;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +45,9 @@ final class ChangeReader {
     /** The listener's rows may depend on the commits up to here, so it gets a gap if they have gone. */
     private HistoryPosition seen = HistoryPosition.UNKNOWN;
 
+    /** It grows while reads run out of time, since a commit comes whole however slow the link is. */
+    private long patienceNanos;
+
     /** The size of the last page, if that found no room. */
     private volatile long declinedBytes;
 
@@ -50,6 +56,7 @@ final class ChangeReader {
 
     ChangeReader(Calls calls, List<String> tables, List<Value> prefix, Mailbox mailbox, Consumer<WatchEvent> listener) {
         this.calls = calls.inEpoch(0).onAnyNode().regardless();
+        this.patienceNanos = calls.timeoutNanos();
         this.tables = tables;
         this.prefix = prefix;
         this.mailbox = mailbox;
@@ -102,7 +109,10 @@ final class ChangeReader {
             return CompletableFuture.failedFuture(noRoom());
         }
         declinedBytes = 0;
-        return calls.call(new Command.ReadChanges(tables, prefix, through, until, seen))
+        long askedAt = calls.timing().now();
+        return calls.withTimeout(Duration.ofNanos(patienceNanos))
+                .call(new Command.ReadChanges(tables, prefix, through, until, seen))
+                .whenComplete((result, error) -> allowForRead(calls.timing().now() - askedAt))
                 .whenComplete((result, error) -> noteAnswer(error))
                 .thenApply(result -> {
                     ChangePage page = ChangePageCodec.decode(result.encoded());
@@ -248,5 +258,9 @@ final class ChangeReader {
 
     void tell(WatchEvent event) {
         mailbox.execute(() -> listener.accept(event));
+    }
+
+    private void allowForRead(long lastNanos) {
+        patienceNanos = Math.min(Math.max(calls.timeoutNanos(), 2 * lastNanos), Limits.CALL_TIMEOUT_MS * Timing.MS);
     }
 }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * block; listeners run elsewhere, and may.
  */
 public final class Twinlog implements AutoCloseable {
-    private final Calls calls;
+    final Calls calls;
 
     Twinlog(Calls calls) {
         this.calls = calls;

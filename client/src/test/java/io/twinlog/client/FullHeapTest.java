@@ -3,9 +3,12 @@ package io.twinlog.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.twinlog.client.internal.Call;
+import io.twinlog.client.internal.ColumnNames;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ChangePage;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Reply;
@@ -25,6 +28,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A heap that is full for a moment may cost a client some time, but no change. */
 class FullHeapTest extends ScriptedTest {
@@ -121,5 +126,42 @@ class FullHeapTest extends ScriptedTest {
 
         assertThat(mirror.version()).isEqualTo(new Version(1, 10));
         assertThat(cluster.calls).anyMatch(call -> call.command() instanceof Command.Watch);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"done", "ABORTED", "MEMORY_FULL"})
+    void aCallEndsThoughItsAnswerMeetsAFullHeap(String answer) {
+        List<String> endings = new ArrayList<>();
+        Calls calls = cluster.connect().calls;
+        calls.core().submit(new Call(new Command.DropTable("disk"), null, true, calls.terms()) {
+            private boolean isFull = true;
+
+            @Override
+            protected void done(Reply.Done done, ColumnNames names) {
+                end("done");
+            }
+
+            @Override
+            protected void failed(Reply.Failed failed) {
+                end(failed.code().name());
+            }
+
+            private void end(String how) {
+                if (isFull) {
+                    isFull = false;
+                    throw new OutOfMemoryError("scripted");
+                }
+                endings.add(how);
+            }
+        });
+        if (answer.equals("done")) {
+            cluster.nextCall().done(10);
+        } else {
+            cluster.nextCall().fail(ErrorCode.valueOf(answer));
+        }
+        assertThat(catchThrowable(() -> cluster.pass(10))).isInstanceOf(OutOfMemoryError.class);
+
+        cluster.pass(60_000);
+        assertThat(endings).containsExactly(answer.replace("MEMORY_FULL", "UNKNOWN_OUTCOME"));
     }
 }

@@ -125,6 +125,17 @@ class RefusalTest extends ScriptedTest {
     }
 
     @Test
+    void norDoesItsFirstStaleReadGoToTheSeatThatWasLeftBehind() {
+        db.close();
+        cluster.ofAnotherCluster.addAll(List.of(B, C));
+        cluster.elect(B);
+        cluster.pass(10);
+        Twinlog fresh = cluster.connect(Twinlog.options(List.of(A, B, C)).readFrom(List.of(A)));
+        var unused = fresh.staleReads().runAsync(Prepared.NOTHING, Arguments.none());
+        assertThat(cluster.nextCall().node()).isNotEqualTo(A);
+    }
+
+    @Test
     void aNewClientTurnsToNoClusterAtAddressesThatItWasNotGiven() {
         db.close();
         cluster.ofAnotherCluster.addAll(List.of(B, C));

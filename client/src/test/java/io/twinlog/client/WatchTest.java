@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.ScriptedCluster.Received;
 import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ChangePage;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
@@ -16,6 +18,9 @@ import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.ChangePageCodec;
+import io.twinlog.protocol.wire.Wire;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -191,5 +196,27 @@ class WatchTest extends ScriptedTest {
         end(watch, Reply.WatchEnd.RESET, new Version(2, 0));
         assertThat(mirror.get("kept")).isEmpty();
         assertThat(mirror.isFollowing()).isFalse();
+    }
+
+    @Test
+    void aPageOfTheChangeLogMayTakeLongerThanTheTimeout() {
+        cluster.version = Wire.RELEASE_0_6_VERSION;
+        List<WatchEvent> heard = new ArrayList<>();
+        var unused =
+                cluster.connect().withTimeout(Duration.ofSeconds(1)).watchAsync("disk", List.of(), null, heard::add);
+        ScriptedCluster.Received first = cluster.nextCall();
+        first.done(10);
+        Version start = new Version(2, 0);
+        first.link().reply(new Reply.WatchEnded(first.call().sequence(), Reply.WatchEnd.RESET, start));
+        byte[] page = ChangePageCodec.encode(new ChangePage(false, start, 0, 0, HistoryPosition.UNKNOWN, List.of()));
+
+        for (int step = 0; step < 300; step++) {
+            cluster.pass(100);
+            ScriptedCluster.Received call = cluster.calls.poll();
+            if (call != null && call.command() instanceof Command.ReadChanges) {
+                cluster.schedule(3000 * ScriptedCluster.MS, () -> call.done(2, 0, page));
+            }
+        }
+        assertThat(heard).containsExactly(new WatchEvent.Reset(start));
     }
 }

@@ -98,6 +98,15 @@ public abstract class Call extends Flight {
     /** When a lock manager first said that it does not know the former names which this call asks for. */
     long namesForgottenAt = Timing.NEVER;
 
+    // For DroppedAnswers.
+    @Nullable
+    Reply droppedAnswer;
+
+    Schema droppedUnder = Schema.EMPTY;
+
+    @Nullable
+    Call nextDropped;
+
     /** The statement is that of the command's program, if it has one. */
     protected Call(Command command, @Nullable Statement statement, boolean hasEffect, Terms terms) {
         super(terms);
@@ -111,7 +120,7 @@ public abstract class Call extends Flight {
         this.bytes = (statement == null ? 0 : statement.bytes()) + argumentsOf(command).length;
     }
 
-    /** Exactly one of this and {@link #failed} is called, on the event thread. Neither may throw. */
+    /** This or {@link #failed} is called once, on the event thread. After a full heap, one may be called again. */
     protected abstract void done(Reply.Done done, ColumnNames names);
 
     protected abstract void failed(Reply.Failed failed);

@@ -37,6 +37,7 @@ public final class ClientCore {
     private final LocalCalls localCalls;
     private final WatchRouter watches;
     private final OpenTransactions transactions;
+    private final DroppedAnswers dropped;
     private final Alarm ticker;
     private final Alarm retryAlarm;
     private final PriorityQueue<Call> backingOff = new PriorityQueue<>(Comparator.comparingLong(call -> call.retryAt));
@@ -72,6 +73,7 @@ public final class ClientCore {
                 this::nextSequence,
                 settings.holdings().changes());
         transactions = new OpenTransactions(driver, timing);
+        dropped = new DroppedAnswers(catalog);
         ticker = new Alarm(driver, timing, this::tick);
         retryAlarm = new Alarm(driver, timing, this::retryDue);
         driver.execute(this::tick);
@@ -216,6 +218,7 @@ public final class ClientCore {
         if (now >= earliestDeadline) {
             expire(now);
         }
+        dropped.tick(now);
         refuseIfRejected();
         session.tick(now);
         localCalls.tick();
@@ -317,8 +320,25 @@ public final class ClientCore {
     private final class Replies implements Connection.Listener {
         @Override
         public void onReply(Connection connection, Reply reply) {
+            long sequence = reply instanceof Reply.Done done
+                    ? done.sequence()
+                    : reply instanceof Reply.Failed failed ? failed.sequence() : 0;
+            Call call = connection == locator.manager() ? session.sent(sequence) : null;
+            call = call != null ? call : localCalls.sent(sequence);
+            try {
+                take(connection, reply, call);
+            } catch (OutOfMemoryError full) {
+                dropped.add(call, reply, connection.schema());
+                throw full;
+            }
+        }
+
+        private void take(Connection connection, Reply reply, @Nullable Call answered) {
             if (reply instanceof Reply.Done done) {
-                nodes.bind();
+                // An operator's request is about one node, and gives no rows.
+                if (answered == null || !(answered.command instanceof Command.Admin)) {
+                    nodes.bind();
+                }
                 sawEpoch(done.epoch());
                 if (!localCalls.onDone(done) && !watches.onDone(done) && connection == locator.manager()) {
                     session.onDone(done, connection);
@@ -383,6 +403,7 @@ public final class ClientCore {
                     transactions.onFailover();
                     session.onAttached(connection, attached);
                 }
+                localCalls.tick();
             } else if (reply instanceof Reply.Detached detached && connection.founded()) {
                 sawEpoch(detached.epoch());
                 locator.onDetached(connection, detached, now);

@@ -378,4 +378,9 @@ final class LeaderSession {
         calls.removeIf(call -> which.test(call) && taken.add(call));
         return taken;
     }
+
+    @Nullable
+    Call sent(long sequence) {
+        return inFlight.get(sequence);
+    }
 }

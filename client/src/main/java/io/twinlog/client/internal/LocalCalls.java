@@ -83,6 +83,9 @@ final class LocalCalls {
     private void sendWhatFits(ReadQueue queue) {
         long now = timing.recent();
         for (Call first = queue.firstInTime(now); first != null; first = queue.firstInTime(now)) {
+            if (mayReachWrongCluster(first, now)) {
+                return;
+            }
             Connection connection = anyNodeFor(first, now);
             for (Tried full = first.tried;
                     connection != null && queue.windowOf(connection.node).isFull(); ) {
@@ -96,6 +99,14 @@ final class LocalCalls {
             first.window = connection == null ? null : queue.windowOf(connection.node);
             sendOn(connection, first, now);
         }
+    }
+
+    /** A stale read needs no lock manager, and its answer binds the client. */
+    private boolean mayReachWrongCluster(Call call, long now) {
+        return call.command instanceof Command.Read read
+                && read.stale()
+                && call.deadline - now > call.timeout / 2
+                && nodes.isUnsureOfCluster(now);
     }
 
     private void send(Call call) {
@@ -324,5 +335,10 @@ final class LocalCalls {
 
     private static Reply.Failed unavailable(String why) {
         return new Reply.Failed(0, 0, ErrorCode.UNAVAILABLE, why);
+    }
+
+    @Nullable
+    Call sent(long sequence) {
+        return inFlight.get(sequence);
     }
 }

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The addresses that the client knows, its connections to them, and the cluster that they must belong to. */
 final class NodeDirectory {
+    private static final long LONGEST_DOUBT = 1000 * Timing.MS;
+
     private final Driver driver;
     private final Timing timing;
     private final Supplier<String> token;
@@ -38,6 +40,9 @@ final class NodeDirectory {
     private long abandonedAt;
     /** Since when there has been no lock manager, and most seats have been strangers. */
     private long outnumberedSince = Timing.NEVER;
+
+    private long doubtedUntil = Timing.NEVER;
+
     /** The refusal of one of those, once that has lasted. */
     private Reply.@Nullable Rejected supplanted;
 
@@ -263,6 +268,22 @@ final class NodeDirectory {
                 : seats.stream().map(this::at).filter(this::isStranger).toList();
         outnumberedSince = 2 * strangers.size() > seats.size() ? Math.min(outnumberedSince, now) : Timing.NEVER;
         supplanted = now - outnumberedSince >= Timing.SUPPLANTED ? refusalOf(strangers.get(0)) : null;
+    }
+
+    /** Whether the node that answers first may yet turn out to be one that a restore left behind. That is doubted only once, and briefly. */
+    boolean isUnsureOfCluster(long now) {
+        if (bound) {
+            return false;
+        }
+        doubtedUntil = Math.min(doubtedUntil, now + LONGEST_DOUBT);
+        List<KnownNode> given = all().stream().filter(node -> node.given).toList();
+        return now < doubtedUntil
+                && given.size() > 1
+                && given.stream().anyMatch(node -> isStranger(node) || isUnheard(node));
+    }
+
+    private static boolean isUnheard(KnownNode node) {
+        return node.problem == null && (node.connection == null || !node.connection.welcomed());
     }
 
     void bind() {

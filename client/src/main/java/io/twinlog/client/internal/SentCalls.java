@@ -91,6 +91,14 @@ final class SentCalls {
         return call;
     }
 
+    @Nullable
+    Call get(long sequence) {
+        if (sequence < start) {
+            return passed.isEmpty() ? null : passed.get(sequence);
+        }
+        return sequence < end ? ring[slot(sequence)] : null;
+    }
+
     /** Answers mostly come in order, long after their calls have left the processor's cache. */
     private void warmFrom(long sequence) {
         warmedUntil = Math.min(end, sequence + WARMED_TOGETHER);

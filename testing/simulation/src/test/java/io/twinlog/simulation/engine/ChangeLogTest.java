@@ -375,6 +375,15 @@ class ChangeLogTest extends EngineScenario {
     }
 
     @Test
+    void soItDoesIfAMemoryTableHasTakenTheName() {
+        Version start = write("before", DISK);
+        await(db.tables().dropAsync(DISK));
+        create(counters(TableBuilder.memoryTable(DISK)));
+
+        assertThat(watch(db, start, DISK, DISK).words()).containsExactly("Gap", "Ended");
+    }
+
+    @Test
     void aWatchOfSeveralTablesEndsWithItsClient() {
         Twinlog client = cluster.connect();
         Heard heard = watch(client, null, DISK, DISK);
@@ -657,5 +666,17 @@ class ChangeLogTest extends EngineScenario {
         assertThat(watch(db, start, OTHER).words()).containsExactly("a", "Reset");
         assertThat(watch(db, start, "remade").words()).containsExactly("Gap", "Ended");
         assertThat(watch(db, start, DISK, "remade").words()).containsExactly("Gap", "Ended");
+    }
+
+    @Test
+    @KnownBug(journal = "a-forgotten-drop-is-assumed", failsWith = "Ended")
+    void norDoTheyFeignOneOnceTheLogHasLostThem() {
+        Version start = write("before", DISK);
+        makeAndDrop(257, 0);
+        create(counters(diskTable(OTHER)));
+        cluster.runFor(2 * KEPT_SECONDS * SECOND);
+        reset();
+
+        assertThat(watch(db, start, OTHER).words()).containsExactly("Gap", "Reset");
     }
 }

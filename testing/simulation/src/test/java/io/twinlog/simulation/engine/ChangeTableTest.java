@@ -10,8 +10,10 @@ import static io.twinlog.protocol.TableChange.NONE;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Mirror;
 import io.twinlog.client.Options;
@@ -474,6 +476,19 @@ class ChangeTableTest extends EngineScenario {
         Row row = answerLostBetweenTwoTrades(this::beginEra);
 
         assertThatThrownBy(() -> row.value("data")).hasMessageContaining("was changed");
+    }
+
+    @Test
+    @KnownBug(journal = "a-harmless-change-hides-a-late-row", failsWith = "was changed")
+    void aLostAnswerIsReadInANewEraIfItsTableHasOnlyGainedAColumn() {
+        Twinlog other = cluster.connect();
+        await(increment(db, "a", DISK));
+        Row row = lostAnswer(DISK, () -> {
+            await(other.tables().changeAsync(DISK, ADD_TIER));
+            beginEra();
+        });
+
+        assertThatCode(() -> assertThat(row.getLong("count")).isOne()).doesNotThrowAnyException();
     }
 
     private void beginEra() {

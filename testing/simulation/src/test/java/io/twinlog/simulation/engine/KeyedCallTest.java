@@ -9,6 +9,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.KeyedCall;
 import io.twinlog.client.Prepared;
@@ -553,5 +554,14 @@ class KeyedCallTest extends EngineScenario {
         cluster.runFor(400 * MILLISECOND);
 
         assertThat(first).isCompletedExceptionally();
+    }
+
+    @Test
+    @KnownBug(journal = "a-hung-disk-hides-a-keyed-commit", failsWith = "committed")
+    void aDiskRequestThatIsPublishedButNotSettledSaysThatItHasCommitted() {
+        await(claim(db, DISK, 1));
+        await(db.watchAsync(DISK, List.of(), null, _ -> hangFlushes(FOR_EVER)));
+
+        assertFails(claim(db.withTimeout(Duration.ofSeconds(1)), DISK, 2), ErrorCode.UNKNOWN_OUTCOME, "committed");
     }
 }

@@ -6,6 +6,7 @@ import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Row;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.WatchEvent;
@@ -163,6 +164,21 @@ class WatchedSchemaTest extends EngineScenario {
         reset();
         cluster.runFor(5 * SECOND);
         assertThat(heard).as("the events of a watch that knows its table").containsExactly("Reset");
+    }
+
+    @Test
+    @KnownBug(journal = "a-reader-stops-between-a-reset-and-its-gap", failsWith = "Gap")
+    void soDoesAReaderThatResumesFromThatReset() {
+        restartWith(3, FeatureLevel.RELEASE_0_5);
+        await(db.tables().dropAsync(MEMORY));
+        create(counters(diskTable(MEMORY)));
+        run(steps -> steps.put(MEMORY, row("b", 2)));
+        resetTo(FeatureLevel.RELEASE_0_6);
+        Version ofTheReset = new Version(await(db.reads().versionAsync()).epoch(), 0);
+
+        await(cluster.connect().watchAsync(MEMORY, List.of(), ofTheReset, this::hear));
+        cluster.runFor(5 * SECOND);
+        assertThat(heard).contains("Gap");
     }
 
     private void resetTo(int level) {
