@@ -130,7 +130,7 @@ class RefusalTest extends ScriptedTest {
         cluster.ofAnotherCluster.addAll(List.of(B, C));
         cluster.elect(B);
         cluster.pass(10);
-        Twinlog fresh = cluster.connect(Twinlog.options(List.of(A, B, C)).readFrom(List.of(A)));
+        Twinlog fresh = Twinlog.options(List.of(A, B, C)).readFrom(List.of(A)).connect(cluster);
         var unused = fresh.staleReads().runAsync(Prepared.NOTHING, Arguments.none());
         assertThat(cluster.nextCall().node()).isNotEqualTo(A);
     }

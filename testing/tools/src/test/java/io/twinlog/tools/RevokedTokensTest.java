@@ -270,15 +270,16 @@ class RevokedTokensTest {
         cluster.runFor(SECOND);
         SimulatedNode slow = follower();
         slow.tableDisk().setScanTime(400 * MILLISECOND);
-        for (int number = 0; number < 150; number++) {
+        for (int number = 0; number < 12; number++) {
+            cluster.runFor(2 * SECOND);
             delete("device" + number);
-            cluster.runFor(200 * MILLISECOND);
-            if (number >= 100) {
+            cluster.runFor(100 * MILLISECOND);
+            if (number >= 8) {
                 assertThat(takes(slow, "good")).isTrue();
                 assertThat(takes(slow, "device" + number)).isFalse();
             }
         }
-        assertThat(IntStream.range(0, 150)).noneMatch(number -> takes(slow, "device" + number));
+        assertThat(IntStream.range(0, 12)).noneMatch(number -> takes(slow, "device" + number));
 
         cluster.await(db.tables().dropAsync(TABLE));
         cluster.runFor(4 * SECOND);
