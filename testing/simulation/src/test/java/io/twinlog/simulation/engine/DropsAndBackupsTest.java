@@ -3,12 +3,14 @@ package io.twinlog.simulation.engine;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Watch;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.state.BackupProgress;
 import io.twinlog.transactions.state.RedoPage;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,5 +46,19 @@ class DropsAndBackupsTest extends EngineScenario {
         cluster.runFor(SECOND);
         assertThat(live.droppedAt()).contains(dropped);
         assertThat(late.droppedAt()).contains(dropped);
+    }
+
+    @Test
+    @KnownBug(journal = "a-stopped-follower-keeps-dropped-values-readable", failsWith = "what another caller gets")
+    void aFollowerThatHasStoppedOpensThemToNobodyElse() {
+        Version start = await(increment(db, "a", DISK)).version();
+        assertThat(manager().node().engine().reportBackup(new BackupProgress(Map.of(7L, start), 0, 0)))
+                .isTrue();
+        run(steps -> steps.put(DISK, id("secret").and("data", new byte[] {42})));
+        Version dropped = await(db.tables().changeAsync(DISK, TableChange.NONE.drop("data")));
+        cluster.runFor(SECOND);
+        assertThat(RedoPage.decode(await(db.readChangeLogAsync(start, dropped))).records())
+                .as("what another caller gets")
+                .isEmpty();
     }
 }
