@@ -8,6 +8,6 @@
 
 **Fix.** A copy takes every setting of a definition that is new to it. It waits to be unused only if that would drop messages, or needs another kind of queue.
 
-**Cost.** At its first start after the upgrade, a broker undoes its earlier local updates of shared queues.
+**Cost.** At its first start after the upgrade, a broker undoes [some](an-upgrade-undoes-a-queues-update.md) of its local updates of shared queues.
 
 **Test.** `SharedQueuesTest.aQueueThatIsDeclaredAgainStopsDroppingMessagesThoughItIsInUse`.

@@ -72,17 +72,30 @@ record QueueCopies(ActiveMQServer server, QueueTraffic traffic) {
                 || differ(queue, definition, QueueConfiguration::isLastValue)
                 || differ(queue, definition, QueueConfiguration::getLastValueKey)) {
             traffic.whileUnused(queue, () -> traffic.withoutSendsTo(queue.getAddress(), () -> replace(definition)));
-        } else if (!fits(queue, definition) || wouldDropMessages(queue, definition)) {
+        } else if (!fits(queue, definition) || dropsMore(definition, queue.getQueueConfiguration())) {
             traffic.whileUnused(queue, () -> adopt(queue, definition));
         } else {
             adopt(queue, definition);
         }
     }
 
-    private static boolean wouldDropMessages(Queue queue, QueueConfiguration definition) {
-        long ring = Objects.requireNonNullElse(definition.getRingSize(), -1L);
-        return (Boolean.TRUE.equals(definition.isPurgeOnNoConsumers()) && !queue.isPurgeOnNoConsumers())
-                || (ring >= 0 && (queue.getRingSize() < 0 || ring < queue.getRingSize()));
+    /** Whether its settings lose or repeat no message that those of the definition would not. */
+    static boolean keepsAsMuch(Queue queue, QueueConfiguration definition) {
+        return !dropsMore(queue.getQueueConfiguration(), definition)
+                && (queue.isEnabled() || Boolean.FALSE.equals(definition.isEnabled()))
+                && !differ(queue, definition, QueueConfiguration::isLastValue)
+                && !differ(queue, definition, QueueConfiguration::getLastValueKey)
+                && !differ(queue, definition, QueueConfiguration::isNonDestructive);
+    }
+
+    private static boolean dropsMore(QueueConfiguration one, QueueConfiguration other) {
+        return (Boolean.TRUE.equals(one.isPurgeOnNoConsumers()) && !Boolean.TRUE.equals(other.isPurgeOnNoConsumers()))
+                || capacityOf(one) < capacityOf(other);
+    }
+
+    private static long capacityOf(QueueConfiguration queue) {
+        Long ring = queue.getRingSize();
+        return ring == null || ring < 0 ? Long.MAX_VALUE : ring;
     }
 
     private static boolean differ(Queue queue, QueueConfiguration definition, Function<QueueConfiguration, ?> setting) {

@@ -358,6 +358,12 @@ final class SharedQueues implements AutoCloseable {
             if (entry.isPresent() && before != null && isDeclared(before) && isEndedBy(entry.get(), before)) {
                 copies.destroy(before);
             }
+        } else if (before != null
+                && !differs
+                && !isCopy(before)
+                && QueueCopies.keepsAsMuch(before, QueueConfiguration.fromJSON(definition))) {
+            // 0.6.0 kept no record that would tell an update from an older definition.
+            shared.put(name, definition);
         } else if (before == null || differs || !definition.equals(shared.get(name))) {
             shared.remove(name);
             QueueConfiguration queue = QueueConfiguration.fromJSON(definition).setName(name);

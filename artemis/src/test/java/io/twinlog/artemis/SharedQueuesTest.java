@@ -405,9 +405,7 @@ class SharedQueuesTest {
 
     @Test
     void aDeletionLeavesAnUnsharedQueueOnAnotherAddress() throws Exception {
-        // It is like one from before the setting.
-        west.server().createQueue(anycast("jobs.early").setConfigurationManaged(true));
-        west.server().updateQueue(anycast("jobs.early").setConfigurationManaged(false));
+        inherit(anycast("jobs.early"));
         west.server().stop();
         fleet.addUser("deleter", "jobs/deleter");
         ClientSession deleter = fleet.session(east, "deleter");
@@ -494,6 +492,24 @@ class SharedQueuesTest {
         producer.send(message);
 
         take("jobs.once");
+    }
+
+    @Test
+    void anUpgradeKeepsAnUpdateUnlessThatDropsMessages() throws Exception {
+        inherit(anycast("jobs.widened").setRingSize(1000L));
+        inherit(anycast("jobs.stale").setRingSize(1L));
+
+        share(anycast("jobs.widened").setRingSize(10L));
+        share(anycast("jobs.stale").setRingSize(10L));
+
+        awaitOnWest("jobs.stale", queue -> queue.getRingSize() == 10);
+        assertThat(west.server().locateQueue("jobs.widened").getRingSize()).isEqualTo(1000);
+    }
+
+    /** Gives west a queue of which the plugin has no record, like one of 0.6.0 or from before the setting. */
+    private static void inherit(QueueConfiguration queue) throws Exception {
+        west.server().createQueue(QueueConfiguration.of(queue).setConfigurationManaged(true));
+        west.server().updateQueue(queue.setConfigurationManaged(false));
     }
 
     private static String addressOn(Artemis broker, String queue) {
