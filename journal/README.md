@@ -130,4 +130,5 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [Real power cuts under the redo log](power-cuts.md)
 - [The whole check of 0.6.0](whole-check-0.6.md)
 - [The targets of 0.6, met and missed](targets-0.6.md)
+- [The independent tests of 0.7.0](passes-0.7.md)
 - [The wave in three zones](three-zones.md)
