@@ -302,6 +302,11 @@ public final class Peer {
         sickAt = context.now();
     }
 
+    /** How long its last report took to answer our beacon, counting only from this time. */
+    public long answerLagSince(long time) {
+        return heardAt - Math.max(answeredAfter, time);
+    }
+
     public long beaconDueAt() {
         return beaconDueAt;
     }

@@ -37,6 +37,7 @@ final class Gossip {
     private final CrashDetector crashDetector;
     private final Supplier<NodeReport> ownReport;
     private final Map<String, Long> unansweredSince = new HashMap<>();
+    private final Map<String, Long> hurriedSince = new HashMap<>();
     private @Nullable NodeState announced;
 
     Gossip(
@@ -148,7 +149,7 @@ final class Gossip {
                 context.ports.network().forget(context.addressOf(peer.seat));
             }
             boolean hurry = urgent || !calm(standing) || (peer.heard() && !calm(peer.standing()) && seated(peer));
-            long period = hurry ? intervals.urgent() : intervals.calm();
+            long period = period(peer, hurry, intervals);
             if (news || now >= peer.beaconDueAt() || peer.beaconDueAt() > now + period) {
                 if (report == null) {
                     report = ownReport.get().encode();
@@ -160,6 +161,16 @@ final class Gossip {
             next = Math.min(next, peer.beaconDueAt());
         }
         return next;
+    }
+
+    /** Hurried beacons slow down when their answers come late, or they could fill narrow links so that no election ever ends. */
+    private long period(Peer peer, boolean hurry, Intervals intervals) {
+        if (!hurry || !peer.heard()) {
+            hurriedSince.remove(peer.seat);
+            return hurry ? intervals.urgent() : intervals.calm();
+        }
+        long lag = peer.answerLagSince(hurriedSince.computeIfAbsent(peer.seat, _ -> context.now()));
+        return Math.clamp(lag / 2, intervals.urgent(), intervals.silence() / 2);
     }
 
     /** A node without a seat is answered for as long as it takes us for one of its cluster's seats, or asks us. */
