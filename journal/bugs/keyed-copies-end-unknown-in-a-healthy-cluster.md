@@ -1,0 +1,11 @@
+# Copies of keyed calls ended as unknown in a healthy cluster
+
+**Not reproduced.**
+
+**Found by** [a rerun](../whole-check-0.6.md) of an independent test of keyed requests, on a crowded machine.
+
+**How it showed.** Three clients each sent the same 50,000 keyed writes at once. In one run of three, 8,563 got `unknown_outcome`. That run kept no messages.
+
+**Tried.** Three more runs on eight shared cores answered all 150,000, and applied each write once. Their slowest calls took 3.6, 1.8 and 5.2 s.
+
+**Likely cause.** The burst outlasted its deadline of 10 s. Half of the slowest run's speed would do that.
