@@ -40,8 +40,10 @@ class BusyRowTest extends EngineScenario {
         }
         cluster.runFor(SECOND);
 
-        await(allOf(many(CHANGES, number -> {
-            cluster.runFor(200 * MILLISECOND);
+        // One-shot calls need a burst to form a line for the lock.
+        int atOnce = interactive ? 0 : 30;
+        await(allOf(many(atOnce + CHANGES, number -> {
+            cluster.runFor(number < atOnce ? 0 : 200 * MILLISECOND);
             // The sweeps of these rows share the disk log, which then holds fewer of the clients' commits.
             var _ = db.runAsync(
                     steps(steps -> steps.put(BRIEF, id("brief" + number)).ttl(Duration.ofSeconds(1))));
@@ -50,7 +52,7 @@ class BusyRowTest extends EngineScenario {
         writing = false;
 
         assertThat(errors).isEmpty();
-        assertThat(count(DISK, "busy")).isEqualTo(CHANGES);
+        assertThat(count(DISK, "busy")).isEqualTo(atOnce + CHANGES);
     }
 
     private static CompletableFuture<?> change(Twinlog client, boolean interactive) {
