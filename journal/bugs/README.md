@@ -4,6 +4,181 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 
 | bug | state |
 | --- | --- |
+| [A backup refused the owner of an exclusive queue](a-backup-waits-for-its-primarys-owners.md) | Fixed |
+| [A bad block that was met during another seat's rebuild ended the cluster](a-bad-block-in-a-rebuild-ends-the-cluster.md) | Fixed |
+| [One bad bit in a record's type hung every opening of a store](a-bad-record-type-hangs-rocksdb.md) | Fixed |
+| [A cluster whose disks were mostly blank named no way out](a-blank-majority-names-no-command.md) | Fixed |
+| [A busy disk row starved behind its client's other writes](a-busy-row-starves-behind-other-writes.md) | Fixed |
+| [For 10 s a deleted key still got a CORE connection](a-cached-key-gets-a-connection.md) | Fixed |
+| [A user with a certificate could pass its limit on sessions](a-certificate-passes-a-session-limit.md) | Fixed |
+| [A client that fails after taking its ID has displaced the owner](a-client-that-fails-after-taking-its-id-has-displaced.md) | Open |
+| [With TLS, a clock that went back cut a node off](a-clock-that-goes-back-cuts-a-node-off.md) | Fixed |
+| [A confined user replaced another user's queue on other brokers](a-confined-user-replaces-anothers-queue.md) | Fixed |
+| [A CONNECT that had gone, or was refused, ended a later session](a-connect-that-had-gone-ends-a-later-session.md) | Fixed |
+| [A console login was checked by the JVM's oldest broker](a-console-login-asks-the-oldest-broker.md) | Fixed |
+| [A copied folder shared its follower's id](a-copied-folder-shared-its-followers-id.md) | Fixed |
+| [A copy of full, ordered tables did not fit a node of equal memory](a-copy-is-larger-than-its-source.md) | Fixed |
+| [A copy of the growing file was refused as cut short](a-copy-of-the-growing-file-was-refused.md) | Fixed |
+| [In an Artemis cluster, a shared queue's copy stranded messages](a-copy-strands-a-subscribers-messages.md) | Fixed |
+| [A delayed will was published although its device had gone to another broker](a-delayed-will-outlasts-a-visit-elsewhere.md) | Fixed |
+| [Artemis publishes a delayed will after its password was replaced](a-delayed-will-outlasts-its-password.md) | Fixed |
+| [After an operator deletes a device's row, its ID can be live twice for minutes](a-deleted-row-is-found-late.md) | Open |
+| [A deleted shared queue came back, and an update was undone](a-deleted-shared-queue-comes-back.md) | Fixed |
+| [On Artemis, a denial missed topics with two colons](a-denial-misses-topics-with-two-colons.md) | Fixed |
+| [A disk watch got a gap for changes that the change log had](a-disk-watch-skips-changes-that-are-kept.md) | Fixed |
+| [A drop cut a hole in the continuous backup that was behind](a-drop-cut-a-hole-in-the-second-backup.md) | Fixed |
+| [Each failover gave a credential more room for its keys](a-failover-gives-more-room-for-keys.md) | Fixed |
+| [A fast clock made a backup cover a time that it lacked](a-fast-clock-made-a-backup-cover-too-much.md) | Fixed |
+| [A restarted node deposed a leader that nobody could replace](a-fence-that-nobody-can-store.md) | Fixed |
+| [A cluster's first keyed call took up to three timeouts](a-first-keyed-call-takes-three-timeouts.md) | Fixed |
+| [One flipped bit turns a backup's level 4 into 5](a-flipped-bit-raises-an-old-backups-level.md) | Open |
+| [A follower looked healthy with a folder that could not be restored](a-follower-looked-healthy-without-a-full-backup.md) | Fixed |
+| [A follower missed damage in its file of changes](a-follower-missed-damage-in-its-changes.md) | Fixed |
+| [`--where a==b` counted nothing](a-foreign-operator-counts-nothing.md) | Fixed |
+| [An old watch can be told of a drop that never was (open)](a-forgotten-drop-is-assumed.md) | Open |
+| [A watch got a gap that stopped short of the era that caused it](a-gap-stops-short-of-the-era.md) | Fixed |
+| [A group or another client ID takes a session's queue](a-group-takes-a-sessions-queue.md) | Fixed |
+| [A late row cannot be read after a harmless change of its table (open)](a-harmless-change-hides-a-late-row.md) | Open |
+| [A keyed request can end unknown though it has committed, or end late (open)](a-hung-disk-hides-a-keyed-commit.md) | Open |
+| [A keyed count's repeat lost the indexed columns of its `next`](a-kept-count-loses-its-end.md) | Fixed |
+| [An idempotency key lowered the limits on steps and rows](a-key-lowers-the-limits.md) | Fixed |
+| [An idempotency key's record counts against the limits on bytes](a-key-takes-bytes-from-the-limits.md) | Open |
+| [A keyed request ran after its key had got a final refusal](a-keyed-request-runs-after-its-final-refusal.md) | Fixed |
+| [A commit that was slow to arrive stopped a watch](a-large-commit-stops-a-distant-watch.md) | Fixed |
+| [A clustered Artemis that is cut off from Twinlog keeps an ended session](a-late-broker-keeps-an-ended-session.md) | Open |
+| [A late commit passed for an earlier one](a-late-commit-passed-for-an-earlier-one.md) | Fixed |
+| [An acceptor that was added later escaped the check of login modules](a-later-acceptor-escapes-the-check-of-modules.md) | Fixed |
+| [A lease ended in `detour`, and a node was slow in `new-addresses`](a-lease-ended-in-a-detour.md) | Open |
+| [After a drop of the rules, a command about a limit opened every topic](a-limit-opens-every-topic-after-a-drop.md) | Fixed |
+| [A count with a long filter froze two lock managers](a-long-filter-freezes-the-cluster.md) | Fixed |
+| [A full backup of a lost history can pass for the latest](a-lost-full-backup-under-a-fast-clock.md) | Open |
+| [A read or a transaction that a node died under ran unguarded on the next](a-lost-read-runs-unguarded.md) | Fixed |
+| [Taking a right away turned committed writes into unknown ones](a-lost-right-hides-a-commit.md) | Fixed |
+| [Losing one topic closed a whole STOMP connection](a-lost-topic-closes-a-stomp-connection.md) | Fixed |
+| [Losing one topic closed a whole OpenWire connection](a-lost-topic-closes-an-openwire-connection.md) | Fixed |
+| [A mark ended a later session, and a restore revived an ended one](a-mark-ends-a-later-session.md) | Fixed |
+| [A missing last file went unnoticed after a gap](a-missing-file-after-a-gap-went-unnoticed.md) | Fixed |
+| [A watch that had to move ended as `too_large`](a-moving-watch-ends-as-too-large.md) | Fixed |
+| [Under overload, a much slower follower falls out](a-much-slower-follower-falls-out.md) | Open |
+| [A new backup credential read a dropped column's values](a-new-backup-read-dropped-values.md) | Fixed |
+| [A node with everything at its limit can pass its memory](a-node-can-pass-its-memory.md) | Open |
+| [A node that missed a removal makes the cluster wait for that seat](a-node-that-missed-a-removal-awaits-the-seat.md) | Open |
+| [A replica halted when rows came between those that it had packed](a-packed-replica-outgrows-its-source.md) | Fixed |
+| [A prepared program stayed refused for the feature level](a-program-stays-refused-for-the-level.md) | Fixed |
+| [On Artemis, a user's queue could still block a device's subscription](a-queue-still-blocks-a-subscription.md) | Fixed |
+| [In an Artemis cluster, a group on another broker shares a session's messages](a-queues-name-is-guarded-on-one-broker.md) | Open |
+| [A reader that stops between a reset and its gap takes a disk table for empty (open)](a-reader-stops-between-a-reset-and-its-gap.md) | Open |
+| [A queue that was declared again went on dropping messages](a-redeclared-queue-keeps-dropping-messages.md) | Fixed |
+| [Artemis dropped the repeat of a refused send as a duplicate](a-refused-send-counts-as-a-duplicate.md) | Fixed |
+| [A seat that was replaced while dead caused a failover when it returned](a-removed-seat-deposes-the-leader.md) | Fixed |
+| [`users import` refused a repeated plain entry](a-repeated-plain-entry-is-refused.md) | Fixed |
+| [A replica that was being rebuilt copied a seat that was wrong too](a-replica-copies-an-outvoted-seat.md) | Fixed |
+| [A read replica stayed with a seat whose disk was full](a-replica-stays-with-a-full-disk.md) | Fixed |
+| [A reset spreads one seat's wrong schema to every node](a-reset-spreads-a-wrong-schema.md) | Open |
+| [A restarted Artemis destroyed a queue with a paged backlog](a-restart-destroys-a-paged-backlog.md) | Fixed |
+| [A repeated `seats remove` is refused after a restart](a-restart-forgets-former-seats.md) | Open |
+| [An Artemis that restarted in its JVM delivered no message of QoS 1](a-restarted-artemis-keeps-a-closed-journal.md) | Fixed |
+| [A restore to a time gave later commits](a-restore-to-a-time-gave-later-commits.md) | Fixed |
+| [A restore mixed in a commit of another history](a-restore-took-an-unsettled-commit-of-another-history.md) | Fixed |
+| [A restored cluster showed no backup's age](a-restored-cluster-showed-no-backups-age.md) | Fixed |
+| [A restored table expired early, and lacked an index](a-restored-table-differed-from-its-point.md) | Fixed |
+| [A resumed watch read its prefix by today's names](a-resumed-prefix-gets-todays-names.md) | Fixed |
+| [An agent that restarted with full tables closed no disabled or kicked device](a-resumption-is-judged-only-with-a-lease.md) | Fixed |
+| [A returning broker undid a later declaration](a-returning-broker-undoes-a-later-subscription.md) | Fixed |
+| [A node that was back from a pause called a new token unknown](a-returning-node-calls-a-good-token-unknown.md) | Fixed |
+| [A restore to a time gave the state after a later rollback](a-rollback-passed-for-an-earlier-time.md) | Fixed |
+| [A scale-down made every queue a shared one](a-scale-down-shares-every-queue.md) | Fixed |
+| [Two rehashes within a second closed devices with the right password](a-second-rehash-closes-a-device.md) | Fixed |
+| [A seat that read the credentials slowly took no token while they kept changing](a-slow-seat-stays-barred.md) | Fixed |
+| [A stale read bound a new client to a seat that a restore left behind](a-stale-read-binds-a-client-to-an-old-seat.md) | Fixed |
+| [SIGTERM cut a long HTTP answer short](a-stop-cuts-a-long-answer-short.md) | Fixed |
+| [A stopped follower keeps dropped values readable](a-stopped-follower-keeps-dropped-values-readable.md) | Open |
+| [A stopped restore left its files, and a pipe was called no backup](a-stopped-restore-left-its-files.md) | Fixed |
+| [A user that was disabled and enabled again between two reads kept its connections](a-user-that-is-disabled-briefly-stays.md) | Fixed |
+| [Undoing a drop by the manual lost the last commit](a-watch-gave-a-drop-the-wrong-version.md) | Fixed |
+| [A watch was told of a drop that never was](a-watch-is-told-of-a-drop-that-never-was.md) | Fixed |
+| [A resumed watch of several tables was refused if one had been remade in memory](a-watch-of-a-table-remade-in-memory-is-refused.md) | Fixed |
+| [One wrong wall clock cut every change log](a-wrong-clock-cuts-the-change-log.md) | Fixed |
+| [Aedes lost the messages of a device that left before its CONNACK](aedes-drops-a-departed-clients-messages.md) | Fixed |
+| [Aedes exited when it swept up a will on a denied topic](aedes-exits-on-an-old-will.md) | Fixed |
+| [A new Aedes on Redis locked out devices that connected together](aedes-on-redis-locks-devices-out.md) | Fixed |
+| [Aedes published the will of a revoked password](aedes-publishes-a-revoked-will.md) | Fixed |
+| [A call never ended if its answer met a full heap](an-answer-meets-a-full-heap.md) | Fixed |
+| [An import from EMQX dropped salts, tenants and roles](an-emqx-import-drops-fields.md) | Fixed |
+| [In an Artemis cluster, an ended session takes and gives messages](an-ended-session-stays-on-its-broker.md) | Fixed |
+| [An imported blank password let anybody in](an-imported-blank-password-lets-anybody-in.md) | Fixed |
+| [An MQTT client that had left owned an exclusive queue for ever](an-mqtt-client-owns-a-queue-for-ever.md) | Fixed |
+| [A confined MQTT user deleted other users' queues](an-mqtt-filter-deletes-any-queue.md) | Fixed |
+| [An old deletion ended a new durable subscription](an-old-deletion-ends-a-new-subscription.md) | Fixed |
+| [A follower of 0.6.0 exits at its first gap after the upgrade](an-old-follower-exits-at-its-first-gap.md) | Open |
+| [A full backup of 0.6.0 cannot prove its last commits](an-old-full-backup-cannot-prove-its-history.md) | Open |
+| [An overruled clean start ended its own user's session](an-overruled-clean-start-ends-its-users-session.md) | Fixed |
+| [The owner of an exclusive queue lost its consumer when it reconnected](an-owner-loses-its-queue-when-it-reconnects.md) | Fixed |
+| [A cluster goes on with an address that it has not recorded](an-unfinished-move-is-not-recorded.md) | Open |
+| [The upgrade of Artemis's plugin undid updates of shared queues](an-upgrade-undoes-a-queues-update.md) | Fixed |
+| [Another user got a device's session, or ended it](another-user-gets-a-devices-session.md) | Fixed |
+| [Beacons filled narrow links, so that no election ended](beacons-fill-narrow-links.md) | Fixed |
+| [Brokers took up a table that was half restored](brokers-took-up-a-half-restored-table.md) | Fixed |
+| [Two races could leave Artemis with a missing or half-written jar](builds-race-for-the-artemis-jars.md) | Fixed |
+| [Caps and shares can be passed by a little](caps-and-shares-leak.md) | Open |
+| [A leader with damaged tables kept its sound log from a follower](damaged-tables-withhold-a-sound-log.md) | Fixed |
+| [Requests on their way to the loop filled the heap](decoded-requests-fill-the-heap.md) | Fixed |
+| [Disks that filled during a hand-over left no lock manager](disks-fill-during-a-hand-over.md) | Fixed |
+| [Forks that are far apart can go unnoticed](distant-forks-go-unnoticed.md) | Open |
+| [Each HTTP credential kept its own copies of the schema](each-gateway-keeps-a-schema.md) | Fixed |
+| [EMQX's PBKDF2 passed for a simple digest](emqx-pbkdf2-passes-for-a-digest.md) | Fixed |
+| [A copy of an emptied folder restored to an old point](file-numbers-began-again.md) | Fixed |
+| [Watchers across a migration filled the heap](former-definitions-fill-the-heap.md) | Fixed |
+| [A follower that gathered its commits never caught up](gathered-commits-keep-a-follower-behind.md) | Fixed |
+| [On Artemis, messages that permissions hold back stay in their queue](held-back-messages-stay-in-their-queue.md) | Open |
+| [Idle HTTP watches filled the pool of answers](idle-http-watches-fill-their-pool.md) | Fixed |
+| [One client's burst of interactive changes of a busy disk row can time out](interactive-changes-of-a-busy-row-time-out.md) | Open |
+| [Copies of keyed calls ended as unknown in a healthy cluster](keyed-copies-end-unknown-in-a-healthy-cluster.md) | Open |
+| [A stream of large commits kept a restarted node copying](large-entries-outrun-a-joiner.md) | Fixed |
+| [Late calls of the wave showed as `wrong_epoch`](late-calls-of-the-wave-show-as-wrong-epoch.md) | Open |
+| [Later indexes could hold up a build for ever](later-indexes-overtake-a-build.md) | Fixed |
+| [Leases and rows went late under faults](leases-and-rows-went-late-under-faults.md) | Open |
+| [A filtered count failed after columns with long defaults were added](long-defaults-fail-a-filtered-count.md) | Fixed |
+| [One change of permissions cut an adapter off for good](many-topics-cut-an-adapter-off.md) | Fixed |
+| [Memory calls wait behind their client's writes to a hung disk](memory-calls-wait-behind-a-hung-disks-backlog.md) | Open |
+| [No backup could be taken while every disk was full](no-backup-while-every-disk-was-full.md) | Fixed |
+| [`--disk-restored` began no era if the last one was ahead of the clocks](no-era-behind-one-that-is-ahead-of-the-clocks.md) | Fixed |
+| [One credential could take every connection](one-credential-takes-every-connection.md) | Fixed |
+| [One credential could take every place](one-credential-takes-every-place.md) | Fixed |
+| [One credential took every read of the change log](one-credential-takes-every-read-of-the-change-log.md) | Fixed |
+| [One credential's dead clients took the room for everybody's results](one-credential-takes-the-room-for-results.md) | Fixed |
+| [One exception ended a user's logins and revocations, or a broker's reconnecting](one-failure-ends-a-brokers-logins.md) | Fixed |
+| [One commit under a fast clock barred every later time](one-fast-commit-barred-every-later-time.md) | Fixed |
+| [One member's end destroys a shared subscription](one-members-end-destroys-a-shared-subscription.md) | Fixed |
+| [OpenWire deletions, AMQP mirrors and management messages passed by the permissions](openwire-and-mirrors-pass-by-permissions.md) | Fixed |
+| [In an Aedes cluster, overlapping connects both died](overlapping-connects-both-die-on-aedes.md) | Fixed |
+| [A transaction's own locks got it refused for good](own-locks-get-a-transaction-refused.md) | Fixed |
+| [A transaction's own range locks deposed the lock manager](own-range-locks-depose-the-lock-manager.md) | Fixed |
+| [Pages of the change log filled the heap](pages-of-the-change-log-fill-the-heap.md) | Fixed |
+| [Pruning let a second follower into the folder](pruning-let-a-second-follower-in.md) | Fixed |
+| [A message of QoS 2 that is repeated at another broker arrives twice](qos-2-is-repeated-at-another-broker.md) | Open |
+| [Questions about many tables stopped the loop](questions-about-tables-stop-the-loop.md) | Fixed |
+| [On RabbitMQ, dots, Sparkplug and the header `CC` passed by the permissions](rabbitmq-keys-escape-denials.md) | Fixed |
+| [On RabbitMQ, the topics of the tenant `a.b` lay within those of `a`](rabbitmq-tenants-with-dots-overlap.md) | Fixed |
+| [`recover` served a row that had been outvoted](recover-served-an-outvoted-row.md) | Fixed |
+| [`recover` from the tables alone revived a token](recover-without-a-log-revives-a-token.md) | Fixed |
+| [Refused keyed requests piled up while the disks were full](refused-keyed-work-piles-up.md) | Fixed |
+| [`seats replace` with another seat's name only removed a seat](replacing-a-seat-by-another-removes-it.md) | Fixed |
+| [Resent writes were refused before their outcomes were looked up](resent-writes-are-refused-before-their-look-up.md) | Fixed |
+| [The rows of a restored cluster had not aged](restored-rows-did-not-age.md) | Fixed |
+| [Scans of large disk rows filled the heap](scans-of-large-rows-fill-the-heap.md) | Fixed |
+| [Beside a restored disk, `seats lost` emptied the tables of a majority that was up](seats-lost-empties-a-majority-beside-a-restored-disk.md) | Fixed |
+| [Acknowledged sends vanished when another broker declared their queue](sends-vanish-when-a-queue-is-declared-elsewhere.md) | Fixed |
+| [Links with round trips of a second keep no lock manager](slow-links-keep-no-lock-manager.md) | Open |
+| [The bound on memory is not shown for long churn](the-bound-on-memory-is-not-shown-for-long-churn.md) | Open |
+| [The chart could not start a recovered pod](the-chart-could-not-start-a-recovered-pod.md) | Fixed |
+| [The disk log keeps a dropped table's rows](the-disk-log-keeps-dropped-rows.md) | Open |
+| [On RabbitMQ, the first permission took every queue, and delayed wills were lost](the-first-permission-takes-rabbitmqs-queues.md) | Fixed |
+| [A row of 256 columns took no time to live](the-widest-row-took-no-time-to-live.md) | Fixed |
+| [Two disks that met damage at once both gave up their votes](two-damaged-disks-count-on-each-other.md) | Fixed |
+| [`verify` passed over the change log and the stored schema](verify-skips-the-change-log.md) | Fixed |
+| [Watches of replaced rows by many columns filled the heap](watches-of-many-columns-fill-the-heap.md) | Fixed |
+| [Large rows on a slow disk commit after short timeouts](wide-commits-outlast-short-timeouts.md) | Open |
 | [A kick was forgotten while a broker was away](a-kick-is-forgotten-while-a-broker-is-away.md) | Fixed |
 | [A transaction waited for a locked row that it never asked for](reading-ahead-waits-for-a-lock.md) | Fixed |
 | [Busy workers starved the publishing of disk commits](busy-workers-starve-publishing.md) | Partly fixed |
@@ -62,15 +237,15 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A crowd of devices kept a busy broker working for those that had given up](b1-a-crowd-outwaits-its-own-connects.md) | Fixed |
 | [A client that left before its CONNACK began a session that no clean start ended](a-departed-clients-session-is-not-recorded.md) | Fixed |
 | [A clean start that was given up hid a session from the next](an-abandoned-clean-start-hides-a-session.md) | Fixed |
-| [On Artemis, a user could take the queue name of a device's subscription](a-queue-takes-a-subscriptions-name.md) | Fixed, but for names that stay shared |
+| [On Artemis, a user could take the queue name of a device's subscription](a-queue-takes-a-subscriptions-name.md) | Fixed |
 | [On Artemis, `#` brought a CORE consumer the topics that begin with `$`](a-wildcard-brings-dollar-topics.md) | Fixed |
 | [A replaced user's password had the later user's roles for a moment](an-old-password-has-a-later-users-roles.md) | Fixed |
 | [Rows of `mqtt_sessions` outlived their sessions](rows-outlive-expired-sessions.md) | Fixed |
 | [In a storm, closes held the threads that a publish needs](b1-closes-hold-the-brokers-pool.md) | Fixed |
 | [No clean start ends a session that Aedes stored before it had the adapter](aedes-lists-no-older-sessions.md) | Fixed |
 | [A restore discarded a session that began after the backup](a-restored-mark-ends-a-new-session.md) | Fixed |
-| [An audit listed a broker's sessions late](an-audit-lists-sessions-late.md) | Partly fixed |
-| [A mark ended a later session that no adapter had seen](a-mark-ends-a-session-that-no-adapter-saw.md) | Partly fixed |
+| [An audit listed a broker's sessions late](an-audit-lists-sessions-late.md) | Fixed |
+| [A mark ended a later session that no adapter had seen](a-mark-ends-a-session-that-no-adapter-saw.md) | Fixed |
 | [In a storm, Artemis refused one right password](one-right-password-was-refused.md) | Fixed |
 | [On Artemis, retained messages passed by the permissions](retained-messages-pass-by-permissions.md) | Fixed |
 | [On Artemis, a topic with a backslash was judged as another](a-backslash-escapes-a-denial.md) | Fixed |
@@ -446,7 +621,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [`seats lost` emptied the memory tables of a majority that was up](seats-lost-empties-a-majority-that-is-up.md) | Fixed |
 | [A majority of undeclared copies overruled a restored disk that was newer](older-copies-overrule-a-restored-disk.md) | Fixed |
 | [A seat that was being rebuilt copied wrong memory tables](a-rebuilt-seat-copies-wrong-memory.md) | Fixed |
-| [A keyed request can fail as if its key were used](a-keyed-repeat-fails-as-used.md) | Open |
+| [A keyed request can fail as if its key were used](a-keyed-repeat-fails-as-used.md) | Fixed |
 | [A second wrong disk was given up before the first rebuilt seat was ready](a-rebuilt-seat-counts-before-it-votes.md) | Fixed |
 | [After a full heap, an embedded node never ended](a-full-heap-keeps-an-embedded-node-from-ending.md) | Fixed |
 | [A slow restored disk waited for ever for a seat that had been declared lost](a-slow-restored-disk-misses-the-declaration.md) | Fixed |
