@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
-import { createServer } from "node:net";
+import { connect, createServer } from "node:net";
 import { after, before, describe, test } from "node:test";
 import { promisify } from "node:util";
 import { Aedes } from "aedes";
+import mqttPacket from "mqtt-packet";
 import { useTwinlog } from "../aedes/src/index.js";
 import { freePort, Site, until } from "./harness.js";
 
@@ -44,6 +45,24 @@ describe("In a cluster of Aedes brokers", { timeout: 600_000 }, () => {
     assert.equal(east.clients.pump?.closed, false);
     await site.connect(plain.port, "pump");
     await until(() => !winner.connected);
+  });
+
+  test("a message behind a CONNECT is published once, though a forbidden one follows", async () => {
+    const broker = await startBroker("east");
+    await site.twinlog("permissions deny secret --publish --all");
+    const office = await site.connectPatiently(broker.port, "office");
+    await office.subscribeAsync("pay");
+    /** @type {any[]} */
+    const packets = [
+      { cmd: "connect", clientId: "till", username: "ada", password: Buffer.from("key") },
+      ...["pay", "secret"].map((topic) => ({ cmd: "publish", topic, payload: "early" })),
+    ];
+    const till = connect(broker.port, "127.0.0.1").on("error", () => {});
+    till.resume().write(Buffer.concat(packets.map((packet) => mqttPacket.generate(packet))));
+    await until(async () => till.destroyed && (await site.brokersOf("till")).length === 0);
+    await office.publishAsync("pay", "last");
+    await until(() => office.received.includes("pay last"));
+    assert.deepEqual(office.received, ["pay early", "pay last"]);
   });
 
   test("a dead broker's will on a topic that is now denied is dropped, with no error", async () => {

@@ -1,7 +1,7 @@
 import { setImmediate as nextPoll } from "node:timers/promises";
 import { Refusal } from "./agent.js";
 import { hasLeft, HeldPackets } from "./held-packets.js";
-import { discardSession, hasSession, joinStore, RESERVED_ID, setStamp, stampsOf } from "./sessions.js";
+import { discardSession, finishDiscard, hasSession, joinStore, RESERVED_ID, setStamp, stampsOf } from "./sessions.js";
 import { closeClient, Takeovers } from "./takeovers.js";
 import { unless } from "./unless.js";
 
@@ -141,7 +141,8 @@ export class Admissions {
       this.#owners.set(client.id, { client, user: login.user });
       this.#takeovers.guard(client);
       client.conn.once("close", deliver);
-      client.once("connected", () => client.closed || client.conn.off("close", deliver));
+      // Aedes's own listener handles the held packets, and one of them may close the client.
+      client.prependOnceListener("connected", () => client.closed || client.conn.off("close", deliver));
     } catch (error) {
       if (hasLeft(client) && this.rights.has(client)) await deliver();
       throw error;
@@ -211,8 +212,10 @@ export class Admissions {
     const verdict = await this.#agent.request({ op: "judge", connection: connection.id, stamp, brokers });
     if (verdict.stale) {
       await this.#closeDisplaced(client);
+      await discardSession(store, client, stamp, () => requireWanted(client, signal));
+    } else if (!stamp && connection.hasSessions) {
       requireWanted(client, signal);
-      await discardSession(store, client);
+      await finishDiscard(store, client.id);
     }
     requireWanted(client, signal);
     if (verdict.stamp) await setStamp(store, client.id, verdict.stamp);

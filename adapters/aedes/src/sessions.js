@@ -1,10 +1,11 @@
-/** @import { Client } from "aedes" */
+import { addTopic, removeTopics, topicsOf } from "./stored-topics.js";
 
 /**
  * What the adapter uses of Aedes's store of sessions.
  * @typedef {{ id: string, withStamp?: boolean }} Owner
  * @typedef {{ messageId?: number }} Packet
  * @typedef {object} Persistence
+ * @property {object} [asyncPersistence]
  * @property {(client: Owner, subscriptions: { topic: string, qos: number }[]) => Promise<void>} addSubscriptions
  * @property {(client: Owner) => Promise<{ topic: string }[]>} subscriptionsByClient
  * @property {(client: Owner, filters: string[]) => Promise<void>} removeSubscriptions
@@ -37,7 +38,7 @@ export async function joinStore(store, broker) {
     .filter((levels) => levels.length === 2 && levels[0] === RESERVED_ID)
     .map(([, name]) => decodeURIComponent(name));
   if (!brokers.includes(broker)) {
-    const note = () => store.addSubscriptions({ id: RESERVED_ID }, [{ topic: topicOf(broker), qos: 0 }]);
+    const note = () => addTopic(store, RESERVED_ID, topicOf(broker));
     if (!joinings.has(store))
       joinings.set(
         store,
@@ -58,25 +59,25 @@ export function hideStamps(store) {
     (await read(owner)).filter(({ topic }) => owner.withStamp || !topic.startsWith(STAMP));
 }
 
+/** @param {string[]} topics */
+const stampsIn = (topics) =>
+  topics.filter((topic) => topic.startsWith(STAMP)).map((topic) => topic.slice(STAMP.length));
+
 /** @type {(store: Persistence, id: string) => Promise<string[]>} */
-export const stampsOf = async (store, id) =>
-  (await store.subscriptionsByClient({ id, withStamp: true }))
-    .filter(({ topic }) => topic.startsWith(STAMP))
-    .map(({ topic }) => topic.slice(STAMP.length));
+export const stampsOf = async (store, id) => stampsIn(await topicsOf(store, id));
 
 /** @type {(store: Persistence, id: string, stamp: string) => Promise<void>} */
 export async function setStamp(store, id, stamp) {
   const former = (await stampsOf(store, id)).map((text) => STAMP + text);
-  await store.addSubscriptions({ id }, [{ topic: STAMP + stamp, qos: 0 }]);
-  if (former.length > 0) await store.removeSubscriptions({ id }, former);
+  await addTopic(store, id, STAMP + stamp);
+  await removeTopics(store, id, former);
 }
 
 /** The store has this subscription of the reserved ID once these tables list all its sessions. @param {string} origin */
 const listedIn = (origin) => `${RESERVED_ID}/listed/${encodeURIComponent(origin)}`;
 
 /** @type {(store: Persistence, origin: string) => Promise<void>} */
-export const noteAllListed = (store, origin) =>
-  store.addSubscriptions({ id: RESERVED_ID }, [{ topic: listedIn(origin), qos: 0 }]);
+export const noteAllListed = (store, origin) => addTopic(store, RESERVED_ID, listedIn(origin));
 
 /**
  * Whether the store may have sessions that these tables lack. Aedes's stores can count their clients, but not list them.
@@ -106,19 +107,54 @@ export async function hasSession(store, owner) {
 }
 
 /**
+ * That store deletes a queue with its last subscription. Its messages must not be cleared one by one, since all their subscribers
+ * share one copy, one packet identifier and one count.
  * @param {Persistence} store
- * @param {Client} client
  */
-export async function discardSession(store, client) {
-  const filters = (await store.subscriptionsByClient(client)).map(({ topic }) => topic);
-  if (filters.length > 0) await store.removeSubscriptions(client, filters);
+const isRedis = (store) => store.asyncPersistence?.constructor.name === "AsyncRedisPersistence";
+
+/**
+ * Stops as soon as the client has gone or the stamp has changed, since another broker may then have begun the next session.
+ * @param {Persistence} store
+ * @param {Owner} client
+ * @param {string | undefined} stamp that of the session which was judged
+ * @param {() => void} requireWanted
+ */
+export async function discardSession(store, client, stamp, requireWanted) {
+  const topicsIfSame = async () => {
+    const topics = await topicsOf(store, client.id);
+    if (stampsIn(topics)[0] !== stamp) throw new Error("another broker has replaced the session");
+    requireWanted();
+    return topics;
+  };
+  const topics = await topicsIfSame();
+  if (isRedis(store)) {
+    await Promise.all([store.cleanIncoming?.(client), removeTopics(store, client.id, [...topics, STAMP])]);
+    return;
+  }
+  await removeTopics(
+    store,
+    client.id,
+    topics.filter((topic) => !topic.startsWith(STAMP)),
+  );
+  await topicsIfSame();
   await store.cleanIncoming?.(client);
-  // Aedes's own emptyOutgoingQueue skips the update, without which the store for Redis clears nothing.
+  // A store clears only the messages that have a packet identifier.
   for await (const queued of store.outgoingStream(client)) {
+    await topicsIfSame();
     const packet = { ...queued, messageId: queued.messageId || 1 };
     await store.outgoingUpdate(client, packet);
     await store.outgoingClearMessageId(client, packet);
   }
   // The stamp goes last, so that what a crash leaves is still known to be stale.
+  await topicsIfSame();
   await store.cleanSubscriptions(client);
+}
+
+/**
+ * Deletes the queue that is left in Redis if a broker stops just after it has removed the subscriptions and the stamp.
+ * @type {(store: Persistence, id: string) => Promise<void>}
+ */
+export async function finishDiscard(store, id) {
+  if (isRedis(store)) await removeTopics(store, id, [STAMP]);
 }
