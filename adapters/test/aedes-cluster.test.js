@@ -80,4 +80,20 @@ describe("In a cluster of Aedes brokers", { timeout: 600_000 }, () => {
     await until(() => wills.length === 0 || mishaps.length > 0);
     assert.deepEqual(mishaps, []);
   });
+
+  test(
+    "a dead broker's will is dropped if its topic is denied, though its device stays away",
+    { todo: "journal/bugs/a-dead-aedes-leaves-unchecked-wills.md" },
+    async () => {
+      const [east, west] = [await startBroker("east"), await startBroker("west")];
+      await site.connectPatiently(east.port, "gate", { will: { topic: "alarm", payload: Buffer.from("gone") } });
+      const will = { ...(await east.persistence.getWill({ id: "gate" })) };
+      await site.twinlog("permissions deny alarm --publish --all");
+      const passes = await promisify(west.authorizePublish)(null, will).then(
+        () => will.topic === "alarm",
+        () => false,
+      );
+      assert.equal(passes, false);
+    },
+  );
 });

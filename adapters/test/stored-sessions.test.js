@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
-import { createServer } from "node:net";
+import { once } from "node:events";
+import { connect, createServer } from "node:net";
 import { after, before, describe, test } from "node:test";
 import { Aedes } from "aedes";
 import { useTwinlog } from "../aedes/src/index.js";
@@ -43,7 +44,7 @@ class Store {
           : undefined,
     };
     const persistence = new Proxy(this.#data, {
-      get: (data, name) => this.faults[name] ?? own[name] ?? data[name]?.bind(data),
+      get: (data, name) => this.faults[name] ?? own[name] ?? data[name]?.bind?.(data) ?? data[name],
       set: (_, name, method) => Reflect.set(own, name, method),
     });
     return Aedes.createBroker({ persistence });
@@ -169,6 +170,26 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     await until(() => site.connect(other, "vanished", { username: "bob" }).catch(() => false));
   });
 
+  test(
+    "and an unstamped session that is gone no longer keeps other users out",
+    { todo: "journal/bugs/a-lost-unstamped-session-keeps-its-id.md" },
+    async () => {
+      const first = await startBroker("home", new Store());
+      await resumes(first, "lost-stamped");
+      first.stop();
+      const simple = connect(site.socketOf("home"));
+      simple.write(
+        `${JSON.stringify({ id: 1, op: "admit", client: "lost-plain", user: "ada", password: "key", keepSession: true })}\n`,
+      );
+      assert.match(`${await once(simple, "data")}`, /"connection"/);
+      simple.destroy();
+      await until(async () => (await site.brokersOf("lost-plain")).length === 0);
+      await startBroker("home", new Store());
+      await until(() => site.connect(other, "lost-stamped", { username: "bob" }).catch(() => false));
+      await assert.doesNotReject(site.connectPatiently(other, "lost-plain", { username: "bob" }));
+    },
+  );
+
   test("with its queued messages", async () => {
     const home = await startBroker("home", new Store());
     await resumes(home, "queued");
@@ -282,4 +303,16 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     await storeWithoutAdapter(["unseen"], store, { afresh: true });
     assert.equal(await resumes(await startBroker("twin", store), "unseen"), true);
   });
+
+  test(
+    "but not another user's, after a restore",
+    { todo: "journal/bugs/a-stranger-ends-a-session-after-a-restore.md" },
+    async () => {
+      await site.twinlog("backup --to ownerless");
+      await resumes(await startBroker("home", new Store(), () => ["owned"]), "owned");
+      await site.restore("ownerless");
+      await until(async () => (await site.twinlog("scan mqtt_sessions --json")).includes('"owned"'));
+      await assert.rejects(site.connectPatiently(other, "owned", { username: "bob" }), { code: 2 });
+    },
+  );
 });
