@@ -12,8 +12,9 @@ What is still open is in the [known issues](../README.md#known-issues).
 | 2 | Heavy and odd callers | 1 | 1 | 2 |
 | 2 | Backups, restores and the upgrade from 0.6.0 | 4 | 3 | 1 |
 | 2 | The fixes to nodes | 1 | 2 | 1 |
+| 2 | The fixes to brokers | 0 | 2 | 1 |
 
-At least five finds of the second pass came from earlier fixes.
+At least eight finds of the second pass came from earlier fixes.
 
 **Not tried in the second pass.** TLS, RabbitMQ, MQTT 5, AMQP and STOMP in the record. Heavy callers through the Java client. Artemis's stored sessions across an upgrade of the plugin. `recover` on damaged disks.
 

@@ -4,6 +4,15 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 
 | bug | state |
 | --- | --- |
+| [The wills of a dead Aedes pass by denials and revocations](a-dead-aedes-leaves-unchecked-wills.md) | Open |
+| [A new durable subscription gets a deleted one's backlog](a-deleted-subscription-feeds-its-successor.md) | Open |
+| [Discarding a session on Redis spoils other devices' messages, and the ID's next session](a-discard-spoils-other-sessions-on-redis.md) | Fixed |
+| [A discard that is held up on its way to a shared store reaches the next session](a-held-up-discard-reaches-the-next-session.md) | Open |
+| [A lost session that had no stamp keeps its ID from other users](a-lost-unstamped-session-keeps-its-id.md) | Open |
+| [A restart of Redis locks client IDs out of an Aedes](a-redis-restart-locks-ids-out.md) | Fixed |
+| [After a restore, another user can end a session that is younger than the backup](a-stranger-ends-a-session-after-a-restore.md) | Open |
+| [A former owner that waits draws half of an exclusive queue's messages](a-waiting-owner-draws-messages.md) | Open |
+| [Aedes publishes the messages behind a CONNECT twice](aedes-publishes-early-messages-twice.md) | Fixed |
 | [A backup refused the owner of an exclusive queue](a-backup-waits-for-its-primarys-owners.md) | Fixed |
 | [A bad block that was met during another seat's rebuild ended the cluster](a-bad-block-in-a-rebuild-ends-the-cluster.md) | Fixed |
 | [One bad bit in a record's type hung every opening of a store](a-bad-record-type-hangs-rocksdb.md) | Fixed |
