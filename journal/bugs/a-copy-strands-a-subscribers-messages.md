@@ -6,8 +6,8 @@
 
 **Cause.** Artemis prefers a local queue to a remote one if neither has a consumer, and by default moves nothing later.
 
-**Fix.** A copy with no consumer starts Artemis's redistribution when it hears of a remote one.
+**Fix.** A copy with no consumer starts Artemis's redistribution when it hears of a remote one. A non-destructive copy does not: an independent test saw its messages multiply at each restart.
 
 **Cost.** Shared queues are redistributed even without `redistribution-delay`.
 
-**Test.** `SharedQueuesTest.inAnArtemisClusterACopyPassesItsMessagesToTheSubscriber`.
+**Test.** `SharedQueuesTest.inAnArtemisClusterACopyPassesItsMessagesToTheSubscriber` and `butNotIfItWouldKeepThemToo`.

@@ -118,6 +118,8 @@ final class SharedQueues implements AutoCloseable {
             Queue copy = name == null || shared.get(name.toString()) == null ? null : server.locateQueue(name);
             if (copy != null
                     && copy.getConsumerCount() == 0
+                    // Its messages would stay, and be passed on again after each restart.
+                    && !copy.isNonDestructive()
                     && news.getProperties().getIntProperty(ManagementHelper.HDR_DISTANCE) > 0) {
                 copy.addRedistributor(Math.max(
                         0,

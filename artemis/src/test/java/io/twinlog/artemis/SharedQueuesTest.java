@@ -379,6 +379,23 @@ class SharedQueuesTest {
     }
 
     @Test
+    void butNotIfItWouldKeepThemToo() throws Exception {
+        List<Artemis> pair = fleet.startPair("upper", "lower");
+        share(QueueConfiguration.of("app.kept").setAddress("jobs.kept.news").setNonDestructive(true));
+        await(() -> pair.stream().allMatch(broker -> broker.queuesKnownAs("app.kept") == 2));
+        send(fleet.session(pair.get(1), "office"), "jobs.kept.news");
+
+        ClientSession reader = fleet.session(pair.get(0), "office");
+        ClientConsumer consumer = reader.createConsumer("app.kept");
+        reader.start();
+
+        assertThat(consumer.receive(2000)).isNull();
+        for (Artemis broker : pair) {
+            broker.server().stop();
+        }
+    }
+
+    @Test
     void onlyAUserThatMayDeleteAQueueReplacesIt() throws Exception {
         fleet.addUser("confined", "jobs/confined");
         fleet.addUser("roleless", "#");

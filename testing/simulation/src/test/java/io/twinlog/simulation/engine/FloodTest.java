@@ -11,7 +11,6 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.simulation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -63,10 +62,11 @@ class FloodTest extends EngineScenario {
         assertSmallCallsPassAFloodOf(kind);
     }
 
-    @Test
-    void theyDoSoTooIfTheFloodBeganBeforeThem() {
-        prepare(Kind.COUNTS);
-        assertSmallCallsPassAFloodOf(Kind.COUNTS);
+    @ParameterizedTest
+    @EnumSource
+    void theyDoSoTooIfTheFloodBeganBeforeThem(Kind kind) {
+        prepare(kind);
+        assertSmallCallsPassAFloodOf(kind);
     }
 
     private void prepare(Kind kind) {

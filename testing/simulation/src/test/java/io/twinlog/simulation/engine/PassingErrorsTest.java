@@ -44,7 +44,11 @@ class PassingErrorsTest extends EngineScenario {
         }
 
         @Override
-        public void check(Command command) {}
+        public void check(Command command) {
+            if (command instanceof Command.DropTable) {
+                throw ErrorCode.FORBIDDEN.failure("the right has gone");
+            }
+        }
 
         @Override
         public void close() {}
@@ -67,6 +71,9 @@ class PassingErrorsTest extends EngineScenario {
 
         assertThat(after.ask(new Request.Call(1, 4000, 0, sent, put.command()))).isInstanceOf(Reply.Done.class);
         assertThat(after.ask(new Request.Call(2, 4000, 0, sent, put.command())))
+                .isInstanceOfSatisfying(
+                        Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(ErrorCode.FORBIDDEN));
+        assertThat(after.ask(new Request.Call(3, 4000, 0, sent, new Command.DropTable(DISK))))
                 .isInstanceOfSatisfying(
                         Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(ErrorCode.FORBIDDEN));
     }
