@@ -4,6 +4,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 
 | bug | state |
 | --- | --- |
+| [A crowd of large requests once filled a node's heap](a-heavy-crowd-once-filled-the-heap.md) | Open |
 | [The wills of a dead Aedes pass by denials and revocations](a-dead-aedes-leaves-unchecked-wills.md) | Open |
 | [A new durable subscription gets a deleted one's backlog](a-deleted-subscription-feeds-its-successor.md) | Open |
 | [Discarding a session on Redis spoils other devices' messages, and the ID's next session](a-discard-spoils-other-sessions-on-redis.md) | Fixed |
