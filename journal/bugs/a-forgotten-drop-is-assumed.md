@@ -1,7 +1,12 @@
-# An old watch can be told of a drop that never was (open)
+# An old watch was told of a drop that never was
 
 - **Found by** a review.
-- **How it showed.** A watch from before its table was made, with 256 drops of other tables between, ends as `dropped` if neither the change log nor a node's history serves it from there.
-- **Cause.** The schema keeps 256 tombstones, and assumes that any name may have been dropped before the oldest.
-- **Fix.** None beyond [the search of the change log](a-watch-is-told-of-a-drop-that-never-was.md). No bounded record can be exact, since any number of names can be dropped. A gap in place of `dropped` would hide real drops. A row in the table store for each dropped name would do, from a feature level on. Watches of memory tables and on replicas would have to ask a seat for it. That was not built.
-- **Test.** `ChangeLogTest.norDoTheyFeignOneOnceTheLogHasLostThem`, which is expected to fail.
+- **How it showed.** A watch from before its table was made, with 256 drops of other tables between, ended as `dropped` if neither the change log nor a node's history served it from there.
+- **Cause.** The schema keeps 256 tombstones, and assumed that any name might have been dropped before the oldest.
+- **Fix.** From feature level 6, the drop that pushes a tombstone out writes it as a hidden disk row (`OldTombstones`). A table's creation reads that row, so no watch has to.
+- **Cost.** About 30 bytes of disk for each name that was ever dropped. After 256 drops, a creation or a drop may wait for a disk read.
+- **Test.** `ChangeLogTest.norDoTheyFeignOneOnceTheLogHasLostThem`. `aDropThatLevel5ForgotIsNotHidden` guards the upgrade.
+
+## Tombstones that level 5 has lost
+
+Two histories that drop different names, and then the same 256 tables, leave the same state at level 5 once the change log has been cut. So no release can tell them apart, and a watch from before those drops still ends as `dropped`. Going on would hide a real drop.

@@ -3,5 +3,16 @@
 - **Found by** a review of [an earlier fix](a-drop-below-level-5-is-forgotten.md).
 - **How it showed.** A memory table is replaced by a disk table at feature level 4. Its reader gets a reset and then a gap. If it stops between them, and resumes from the reset's version, it never lists the rows.
 - **Cause.** That version is the epoch's start, and says nothing of the table that the reader knew.
-- **Fix.** None. The reader of a disk table that was never dropped resumes with the same request, and is promised no gap. A gap before the reset does not help, since the reset empties the reader's copy again. Another version in the reset would break programs that take the epoch from it. These were judged on paper.
+- **Fix.** None keeps the released promises. The changelog of 0.6.0 lists such a watch among the things that older data cannot serve.
 - **Test.** `WatchedSchemaTest.soDoesAReaderThatResumesFromThatReset`, which is expected to fail.
+
+## Why no fix is possible
+
+Reader A knew the memory table. Reader B has only ever known the disk table. Each resumes from a version of level 4, in an epoch E of level 5 or above.
+
+1. The drop left no version, so [no node can tell A from B](a-drop-below-level-5-is-forgotten.md#why-no-node-can-say-dropped). They get the same events.
+2. B is promised a reset whose version is the start of E. So A gets it too, and empties its copy. Whatever came before that is undone.
+3. Either may stop there, and is told to resume from E.0. So does a reader C, whose watch stayed open through the reset.
+4. All three now send the same bytes to the same cluster. C is promised no gap, and no change that was not committed after E.0. A needs one or the other.
+
+Each way out breaks step 2 or step 4 for readers of tables that were never dropped: no reset, a reset with another version, or a gap for every watch from E.0. With the last, a reader that reconnects after each gap would never get further.

@@ -1,5 +1,7 @@
 package io.twinlog.protocol;
 
+import java.util.function.IntFunction;
+import java.util.Optional;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,7 +23,7 @@ public record Identities(
         HistoryId history, Version lastChange, Map<Integer, TableIdentity> tables, List<Tombstone> tombstones) {
     public static final Identities NONE = new Identities(HistoryId.UNKNOWN, Version.ZERO, Map.of(), List.of());
 
-    static final int MOST_TOMBSTONES = 256;
+    public static final int MOST_TOMBSTONES = 256;
 
     /** Begins the encoding, which stands before a schema's next id. That id is never zero. */
     private static final int MARKER = 0;
@@ -52,22 +54,26 @@ public record Identities(
         return tables.keySet().stream().anyMatch(id -> isUnchangedSince(id, version));
     }
 
-    /** What an edit carries that creates these tables, which may be none. */
-    public Identities ofEditCreating(List<Table> created) {
+    /**
+     * What an edit carries that creates these tables, which may be none.
+     *
+     * @param olderDrops by a name's checksum, what is known of the drops before the oldest tombstone
+     */
+    public Identities ofEditCreating(List<Table> created, IntFunction<Optional<Version>> olderDrops) {
         Map<Integer, TableIdentity> made = new TreeMap<>();
         created.forEach(table ->
-                made.put(table.id(), new TableIdentity(history.random(), lastDropOf(table.name()), Version.ZERO)));
+                made.put(table.id(), new TableIdentity(history.random(), lastDropOf(table.name(), olderDrops), Version.ZERO)));
         return new Identities(history, lastChange, made, List.of());
     }
 
     /** If tombstones may have been forgotten, any name may have been dropped just before the oldest. */
-    private Version lastDropOf(String name) {
+    private Version lastDropOf(String name, IntFunction<Optional<Version>> olderDrops) {
         int checksum = checksumOf(name);
         return tombstones.stream()
                 .filter(tombstone -> tombstone.nameChecksum == checksum)
                 .map(Tombstone::droppedAt)
                 .reduce((earlier, later) -> later)
-                .orElse(tombstones.size() < MOST_TOMBSTONES ? Version.ZERO : tombstones.get(0).droppedAt);
+                .orElseGet(() -> tombstones.size() < MOST_TOMBSTONES ? Version.ZERO : olderDrops.apply(checksum).orElse(tombstones.get(0).droppedAt));
     }
 
     /** Whether the table's {@link TableIdentity#nameFreedAt} may stand only for tombstones that had been forgotten. */

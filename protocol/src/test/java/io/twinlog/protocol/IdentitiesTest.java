@@ -1,5 +1,6 @@
 package io.twinlog.protocol;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -15,7 +16,7 @@ class IdentitiesTest {
                 schema.nextId() + 1,
                 dropped.stream().map(Table::id).toList(),
                 created,
-                schema.identities().ofEditCreating(created));
+                schema.identities().ofEditCreating(created, name -> Optional.empty()));
         Version version = new Version(1, edit.revision());
         schema = Identities.stamp(edit.applyTo(schema), dropped, version);
         return version;

@@ -23,6 +23,9 @@ public record TableRef(int id, boolean onDisk) {
     /** What a lock manager has noted for the next one. */
     public static final TableRef NOTES = new TableRef(2, false);
 
+    /** The tombstones that the schema has no room for. */
+    public static final TableRef TOMBSTONES = new TableRef(3, true);
+
     public static TableRef of(Table table) {
         return new TableRef(table.id(), table.definition().storage() == Storage.DISK);
     }
