@@ -69,7 +69,7 @@ final class ChangeFeed implements Watch.Source {
                     ErrorCode.BAD_REQUEST, "version " + after + " is in the future; the latest is " + now);
         }
         reader.through = now;
-        return reader.readPage(now, false)
+        return reader.readPage(now)
                 .exceptionallyCompose(this::unlessDropped)
                 .thenApply(empty -> {
                     begunUnder = calls.core().catalog().newest();
@@ -87,7 +87,7 @@ final class ChangeFeed implements Watch.Source {
         }
         reader.through = after;
         ChangePage unknown = ChangePage.gapThrough(after, HistoryPosition.UNKNOWN);
-        return reader.readPage(after, false)
+        return reader.readPage(after)
                 .exceptionallyCompose(error -> has(error, ErrorCode.NO_SUCH_TABLE)
                         ? CompletableFuture.completedFuture(unknown)
                         : CompletableFuture.failedFuture(error));
@@ -136,14 +136,12 @@ final class ChangeFeed implements Watch.Source {
                     .scheduleBeyondClose(
                             Math.max(0, askedAt + PERIOD - calls.timing().now()), this::poll);
         } else if (!stopped) {
-            whenDone(reader.readPage(until, false), page -> {
+            whenDone(reader.readPage(until), page -> {
                 if (page.endsBeforeTheLog()) {
                     throw TwinlogException.of(ErrorCode.UNAVAILABLE, "a reset has overtaken the read");
                 }
                 reader.deliver(
-                        page,
-                        false,
-                        () -> {
+                        page, () -> {
                             awaitsListener = false;
                             goOn(reader.through.compareTo(until) < 0, until, askedAt);
                         },

@@ -101,11 +101,11 @@ final class ChangeReader {
     /**
      * It is a gap if a reset has moved changes that the listener may or may not have had.
      */
-    CompletableFuture<ChangePage> readPage(Version until, boolean fillsGap) {
+    CompletableFuture<ChangePage> readPage(Version until) {
         if (awaitsRoom()
                 && !calls.core()
                         .pages()
-                        .mayAskAgain(declinedBytes, fillsGap, calls.driver().nanoTime())) {
+                        .mayAskAgain(declinedBytes)) {
             return CompletableFuture.failedFuture(noRoom());
         }
         declinedBytes = 0;
@@ -163,27 +163,19 @@ final class ChangeReader {
     }
 
     /** Sends a page to the listener, and goes on, on the event thread, once that has dealt with it. One that finds no room is dropped. */
-    void deliver(ChangePage page, boolean fillsGap, Runnable then, Consumer<Throwable> onDropped) {
+    void deliver(ChangePage page, Runnable then, Consumer<Throwable> onDropped) {
         long bytes = weigh(page);
-        Runnable release = calls.core().pages().hold(bytes, fillsGap).orElse(null);
+        Runnable release = calls.core().pages().hold(bytes).orElse(null);
         if (release == null) {
             declinedBytes = bytes;
             onDropped.accept(noRoom());
             return;
         }
         try {
-            take(page);
-        } catch (RuntimeException | OutOfMemoryError error) {
-            release.run();
-            throw error;
-        }
-        mailbox.execute(() -> {
-            release.run();
-            calls.driver().execute(then);
-        });
-    }
+            take(page); mailbox.execute(() -> { release.run(); calls.driver().execute(then); }); } catch (RuntimeException | OutOfMemoryError error) { release.run(); throw error; } }
 
-    void take(ChangePage page) {
+    /** Its place moves only once the listener has been sent an event, so after a full heap it can read on from there. */
+void take(ChangePage page) {
         if (page.isGap()) {
             skipTo(page.through());
         } else {
@@ -196,22 +188,15 @@ final class ChangeReader {
         List<WatchEvent.Change> changes = changesOf(page);
         if (!changes.isEmpty()) {
             enter(page.epoch());
-            through = page.through().epoch() == page.epoch()
-                    ? page.through()
-                    : changes.get(changes.size() - 1).version();
-            tell(new WatchEvent.Changes(changes, through));
+            advance(changes, page.through().epoch() == page.epoch() ? page.through() : changes.get(changes.size() - 1).version());
         }
         enter(page.through().epoch());
         if (through.compareTo(page.through()) < 0) {
-            through = page.through();
-            if (isMovedIn(through.epoch(), through)) {
+            Version end = page.through(); if (isMovedIn(end.epoch(), end)) {
                 // A new watch must not resume before a moved commit that this one would drop.
-                through = new Version(
-                        through.epoch(), Math.max(through.position(), Version.END_OF_EPOCH + lastDiskIndex));
-            }
-            tell(new WatchEvent.Changes(new ArrayList<>(), through));
-        }
-    }
+                end = new Version(end.epoch(), Math.max(end.position(), Version.END_OF_EPOCH + lastDiskIndex)); } advance(new ArrayList<>(), end); } }
+
+private void advance(List<WatchEvent.Change> changes, Version end) { tell(new WatchEvent.Changes(changes, end)); through = end; }
 
     private List<WatchEvent.Change> changesOf(ChangePage page) {
         List<WatchEvent.Change> changes = new ArrayList<>();
@@ -243,16 +228,13 @@ final class ChangeReader {
                 return;
             }
         }
-        through = version;
-        tell(new WatchEvent.Gap(version));
+        tell(new WatchEvent.Gap(version)); through = version;
     }
 
     /** Tells the listener of a reset, unless it is in this epoch already. */
     void enter(long epoch) {
         if (epoch > through.epoch()) {
-            through = new Version(epoch, 0);
-            lastDiskIndex = 0;
-            tell(new WatchEvent.Reset(through));
+            Version start = new Version(epoch, 0); tell(new WatchEvent.Reset(start)); through = start; lastDiskIndex = 0;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import java.util.Objects;
 import io.twinlog.client.internal.ClientCore;
 import io.twinlog.client.internal.Decoding;
 import io.twinlog.client.internal.Subscription;
@@ -85,18 +86,11 @@ final class GapFiller implements Subscription.Listener {
     public void onChanges(Reply.Changes batch, Schema names, Decoding shared, Runnable finished) {
         if (!isFilling()) {
             pass(batch, names, shared, finished);
-            return;
-        }
-        held.add(() -> {
-            try {
-                pass(batch, names, shared, finished);
-            } catch (RuntimeException | OutOfMemoryError error) {
-                // The subscription has moved on, and will not bring the batch again.
-                Calls.report(error);
-                skipTo(batch.through());
-                finished.run();
-            }
-        });
+            return; } else if (reader.awaitsRoom() && held.isEmpty()) {
+fillingUntil = batch.through(); finished.run(); return; }
+held.add(() -> { try { pass(batch, names, shared, finished); } catch (RuntimeException | OutOfMemoryError error) {
+// The subscription has moved on, and will not bring the batch again.
+Calls.report(error); finished.run(); fill(batch.through()); } });
     }
 
     private void pass(Reply.Changes batch, Schema names, Decoding shared, Runnable finished) {
@@ -199,7 +193,7 @@ final class GapFiller implements Subscription.Listener {
         }
     }
 
-    private boolean isInChangeLog() {
+    boolean isInChangeLog() {
         return reader.calls.core().catalog().protocolVersion() >= Wire.RELEASE_0_6_VERSION
                 && reader.calls
                         .core()
@@ -222,21 +216,18 @@ final class GapFiller implements Subscription.Listener {
     }
 
     private void readPage(Version until) {
-        orSkipTo(until, () -> {
-            var unused = reader.readPage(until, true)
-                    .whenComplete((page, error) -> orSkipTo(until, () -> onAnswer(until, page, error)));
+        step(until, () -> { var unused = reader.readPage(until).whenComplete((page, error) -> step(until, () -> onAnswer(until, page, error)));
         });
     }
 
-    /** Takes a step of the filling. Nobody would take the next if it threw, as on a full heap, so then the gap stays. */
-    private void orSkipTo(Version until, Runnable step) {
+    /** Takes a step of the filling. If it throws, as on a full heap, nobody else would take the next. */
+private void step(Version until, Runnable step) {
         try {
             if (!ended) {
                 step.run();
             }
         } catch (RuntimeException | OutOfMemoryError error) {
-            Calls.report(error);
-            giveUp(until);
+            Calls.report(error); onFailure(until, error);
         }
     }
 
@@ -247,21 +238,20 @@ final class GapFiller implements Subscription.Listener {
         }
         mayBeDropped = false;
         if (page.endsBeforeTheLog()) {
-            awaitReset(until);
+// One gap will reach to the new epoch.
+dropHeldAndReadLater(until);
         } else if (page.isGap()) {
             reader.take(page);
             onDelivered(until, true);
         } else {
             reader.deliver(
-                    page,
-                    true,
-                    () -> orSkipTo(until, () -> onDelivered(until, false)),
+                    page, () -> step(until, () -> onDelivered(until, false)),
                     noRoom -> onFailure(until, noRoom));
         }
     }
 
-    /** One gap will reach to the new epoch. The changes before it must go now, or the subscription may stay paused. */
-    private void awaitReset(Version until) {
+    /** The held changes may keep the subscription paused, or take the room that a page needs. The filling covers them too. */
+private void dropHeldAndReadLater(Version until) {
         droppedThrough = until;
         release();
         Version further = droppedThrough;
@@ -273,11 +263,11 @@ final class GapFiller implements Subscription.Listener {
 
     private void readLater(Version until) {
         fillingUntil = until;
-        reader.calls.driver().schedule(reader.calls.timing().backoff(failures++), () -> readPage(until));
+        reader.calls.driver().schedule(reader.calls.timing().backoff(failures++), () -> readPage(Objects.requireNonNullElse(fillingUntil, until)));
     }
 
     private void onFailure(Version until, Throwable error) {
-        if (ChangeFeed.isPassing(error)) {
+        if (error instanceof OutOfMemoryError || reader.awaitsRoom()) { dropHeldAndReadLater(until); } else if (ChangeFeed.isPassing(error)) {
             readLater(until);
         } else if (error instanceof TwinlogException.Closed) {
             end(ClientCore.CLOSURE);

@@ -1,5 +1,7 @@
 package io.twinlog.client;
 
+import io.twinlog.client.internal.Timing;
+import java.util.concurrent.locks.LockSupport;
 import io.twinlog.client.internal.ClientCore;
 import io.twinlog.client.internal.ColumnNames;
 import io.twinlog.client.internal.Decoding;
@@ -37,7 +39,10 @@ public final class Watch implements AutoCloseable {
         void stop();
     }
 
-    private final Calls calls;
+    private static final long FIRST_PAUSE = 10 * Timing.MS;
+private static final long LONGEST_PAUSE = 2000 * Timing.MS;
+
+private final Calls calls;
     private final Mailbox mailbox;
     private final Consumer<WatchEvent> listener;
     private final Source source;
@@ -139,16 +144,15 @@ public final class Watch implements AutoCloseable {
         }
     }
 
-    private WatchEvent decodeOr(WatchEvent gap, Reply.Changes batch, ColumnNames names, Decoding shared) {
-        try {
+    /** @param waits whether a full heap is waited out */
+private WatchEvent decodeOr(WatchEvent gap, boolean waits, Reply.Changes batch, ColumnNames names, Decoding shared) {
+for (long pause = FIRST_PAUSE; ; pause = Math.min(2 * pause, LONGEST_PAUSE)) { try {
             WatchEvent.Changes common =
                     shared.under(names.schema(), WatchEvent.Changes.class, () -> decode(batch, names));
             // A listener may reorder its list.
             return new WatchEvent.Changes(new ArrayList<>(common.changes()), batch.through());
         } catch (OutOfMemoryError full) {
-            Calls.report(full);
-            return gap;
-        }
+            Calls.report(full); if (!waits || closed || calls.core().isClosed()) { return gap; } LockSupport.parkNanos(pause); } }
     }
 
     private WatchEvent.Changes decode(Reply.Changes batch, ColumnNames names) {
@@ -175,8 +179,9 @@ public final class Watch implements AutoCloseable {
     private final class Feed implements Source, Subscription.Listener {
         private final GapFiller filler;
         private final Subscription subscription;
+private final boolean eager;
 
-        Feed(Command.Watch what, boolean eager) {
+        Feed(Command.Watch what, boolean eager) { this.eager = eager;
             ChangeReader reader = reader(List.of(what.table()), what.prefix());
             reader.notePublished(Objects.requireNonNullElse(what.after(), Version.ZERO), 0);
             filler = new GapFiller(reader, this, this::cancel);
@@ -219,10 +224,11 @@ public final class Watch implements AutoCloseable {
         @Override
         public void onChanges(Reply.Changes batch, Schema schema, Decoding shared, Runnable finished) {
             ColumnNames names = calls.core().catalog().namesOf(schema);
-            WatchEvent gap = new WatchEvent.Gap(batch.through());
+            boolean waits = !eager && filler.isInChangeLog();
+WatchEvent gap = new WatchEvent.Gap(batch.through());
             mailbox.execute(() -> {
                 try {
-                    tell(decodeOr(gap, batch, names, shared));
+                    tell(decodeOr(gap, waits, batch, names, shared));
                 } finally {
                     finished.run();
                 }

@@ -8,17 +8,11 @@ class PageQuotaTest {
     private static final long PAGE_BYTES = 40 << 20;
 
     @Test
-    void onlyOnePageThatFillsAGapIsHeldBesideTheQuota() {
+    void noPageIsHeldBesideTheQuota() {
         PageQuota pages = new PageQuota(new UnreadChanges());
-        Runnable within = pages.hold(PAGE_BYTES, false).orElseThrow();
-
-        assertThat(pages.hold(PAGE_BYTES, false)).isEmpty();
-        Runnable beside = pages.hold(PAGE_BYTES, true).orElseThrow();
-        assertThat(pages.hold(PAGE_BYTES, true)).isEmpty();
-
-        beside.run();
-        assertThat(pages.hold(PAGE_BYTES, true)).isPresent();
+        Runnable within = pages.hold(PAGE_BYTES).orElseThrow();
+        assertThat(pages.hold(PAGE_BYTES)).isEmpty();
         within.run();
-        assertThat(pages.hold(PAGE_BYTES, false)).isPresent();
+        assertThat(pages.hold(PAGE_BYTES)).isPresent();
     }
 }
