@@ -1,8 +1,11 @@
-# A committed HTTP write is told "unknown" when its answer has no room (open)
+# A committed HTTP write was told "unknown" when its answer had no room
 
 - **Found by** a review of the promises against the source.
-- **How it showed.** With the node's room for answers overdrawn by half, a write whose answer is over 2 MiB, or over 1 KiB while [another is held beside the room](stalled-watchers-hide-the-metrics.md), gets `unknown_outcome`. The message says that it committed, and at which version. That is none of the three promised cases.
-- **Cause.** Room for the answer is looked for only after the commit, and `AnswerWriter.send` refuses instead of waiting for it.
-- **Fix.** None. Answers of up to 16 KiB were made to go straight to the socket, and that was taken back: commits cannot overdraw the room far enough for so short an answer to be the usual victim, so it left the bug as it was. The results are on the heap when the commit is known, so waiting for room would hold them outside any budget, 16 MiB for each connection. Not reading them would stall every caller of the same credential. Room must be taken before the commit, which needs a way to fail a transaction whose results pass a given size.
-- **Considered, not built.** The node's client could put off confirming a result until its answer has room. The lock manager would then refuse further large results before they commit. But the waiting answers could take twice the room for unconfirmed results, which the heap does not set aside, and slow HTTP readers would use up that room for every other client.
-- **Test.** `AnswerWriterTest`, which is expected to fail. It drives the writer alone; the bug was not shown on a running node.
+- **How it showed.** Of four writes that each returned 12 MB to a slow reader, the later ones got `unknown_outcome`, though they had committed.
+- **Cause.** Room for the answer was looked for only after the commit.
+- **Fix.** From feature level 6 the node takes it first (`AnswerRoom`), and tells the lock manager how large the results may be. A run with larger ones is undone, and answered with their size. The node waits for that much room and sends it again. If none comes in time, the write gets `overloaded`, and has not been applied.
+- **Not chosen.** Holding answers until there is room, with their confirmations put off. They could take twice the room for unconfirmed results, which the heap does not set aside.
+- **Cost.** A write whose results pass 32 KiB runs twice, and counts twice against a cap on its credential's rate. With hundreds of writes under way, or 4 MiB of the room in use, that begins at 1 KiB. There are two new messages.
+- **Test.** `LargeAnswersTest`. It replaces a test of `AnswerWriter` alone, which could not take room before a commit.
+
+A lock manager of 0.6.0 knows no such limit, so below level 6 the answer is still `unknown_outcome`, with the commit's version.

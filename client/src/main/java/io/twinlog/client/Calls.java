@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import io.twinlog.client.internal.ResultRoom;
 import io.twinlog.client.internal.Call;
 import io.twinlog.client.internal.ClientCore;
 import io.twinlog.client.internal.ColumnNames;
@@ -25,8 +26,7 @@ record Calls(
         Client client,
         long timeoutNanos,
         long epoch,
-        @Nullable String node,
-        BooleanSupplier wanted) {
+        @Nullable String node, BooleanSupplier wanted, @Nullable ResultRoom room) {
     private static final int CALL_OVERHEAD_BYTES = 256;
 
     static Duration checkTimeout(Duration timeout) {
@@ -40,28 +40,30 @@ record Calls(
     }
 
     Calls withTimeout(Duration timeout) {
-        return new Calls(client, checkTimeout(timeout).toNanos(), epoch, node, wanted);
+        return new Calls(client, checkTimeout(timeout).toNanos(), epoch, node, wanted, room);
     }
 
     Calls inEpoch(long tiedTo) {
-        return new Calls(client, timeoutNanos, tiedTo, node, wanted);
+        return new Calls(client, timeoutNanos, tiedTo, node, wanted, room);
     }
 
     Calls onNode(String address) {
-        return new Calls(client, timeoutNanos, epoch, address, wanted);
+        return new Calls(client, timeoutNanos, epoch, address, wanted, room);
     }
 
     Calls onAnyNode() {
-        return node == null ? this : new Calls(client, timeoutNanos, epoch, null, wanted);
+        return node == null ? this : new Calls(client, timeoutNanos, epoch, null, wanted, room);
     }
 
     Calls onlyWhile(BooleanSupplier condition) {
-        return new Calls(client, timeoutNanos, epoch, node, () -> wanted.getAsBoolean() && holds(condition));
+        return new Calls(client, timeoutNanos, epoch, node, () -> wanted.getAsBoolean() && holds(condition), room);
     }
 
-    /** For a call that must be made even if its caller has gone. */
+    Calls within(ResultRoom results) { return new Calls(client, timeoutNanos, epoch, node, wanted, results); }
+
+/** For a call that must be made even if its caller has gone. */
     Calls regardless() {
-        return new Calls(client, timeoutNanos, epoch, node, Call.Terms.ALWAYS);
+        return new Calls(client, timeoutNanos, epoch, node, Call.Terms.ALWAYS, room);
     }
 
     private static boolean holds(BooleanSupplier condition) {
@@ -186,7 +188,7 @@ record Calls(
                 Call.Terms terms,
                 Callback callback) {
             super(command, statement, hasEffect, terms);
-            this.callback = callback;
+            this.callback = callback; this.room = room();
             this.needsLevel5 = statement != null && statement.protocolVersion() > Wire.LOWEST_VERSION;
         }
 

@@ -97,6 +97,6 @@ public final class Options {
     /** Connects one of a node's own clients. */
     public Twinlog connect(Driver driver, Holdings holdings) {
         Client client = new Client(driver, new Settings(addresses, readFrom, token, retryRefusals, holdings));
-        return new Twinlog(new Calls(client, timeout.toNanos(), 0, null, Call.Terms.ALWAYS));
+        return new Twinlog(new Calls(client, timeout.toNanos(), 0, null, Call.Terms.ALWAYS, null));
     }
 }

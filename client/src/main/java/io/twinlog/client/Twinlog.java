@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import io.twinlog.client.internal.ResultRoom;
 import io.twinlog.client.internal.ClientCore;
 import io.twinlog.client.socket.Addresses;
 import io.twinlog.protocol.Command;
@@ -74,7 +75,10 @@ public final class Twinlog implements AutoCloseable {
         return new Twinlog(calls.onlyWhile(wanted));
     }
 
-    Twinlog regardless() {
+    /** For a node's own clients, from feature level 6. A one-shot transaction commits only once its results have room. */
+public Twinlog within(ResultRoom room) { return new Twinlog(calls.within(room)); }
+
+Twinlog regardless() {
         return new Twinlog(calls.regardless());
     }
 

@@ -75,6 +75,12 @@ public abstract class Call extends Flight {
     private @Nullable Suspicion suspicion;
 
     Reply.@Nullable Failed lastRefusal;
+
+/** Null if its caller takes results of any size. */
+protected @Nullable ResultRoom room;
+
+/** The size of the results that last outgrew that room. */
+int outgrownBytes;
     /**
      * Its place in the queue for the lock manager, where the lowest goes first. It is zero until the call has joined.
      */
@@ -200,10 +206,13 @@ public abstract class Call extends Flight {
                 suspicion != null && (firstSent == null || firstSent.session().equals(session))
                         ? suspicion.markIn(session)
                         : null;
-        to.call(sequence, runBy, epoch, mark != null ? mark : firstSent, commandFor(to));
+        if (command instanceof Command.Run) { to.limitResults(room == null ? 0 : room.bytes()); }
+to.call(sequence, runBy, epoch, mark != null ? mark : firstSent, commandFor(to));
     }
 
-    /** Its node may have ended under it. A write by itself is sent again as it was, and so needs no note. */
+    final boolean hasRoomForResults() { return room == null || room.widenTo(outgrownBytes); }
+
+/** Its node may have ended under it. A write by itself is sent again as it was, and so needs no note. */
     final void onLost(long sentAtDiskPosition) {
         suspicion = suspicion == null && !hasEffect && statement != null ? new Suspicion() : suspicion;
         if (suspicion != null) {

@@ -68,7 +68,8 @@ final class Connection implements Link.Listener {
     /** The last that this node has sent, to which its next edit applies. */
     private Schema schema = Schema.EMPTY;
 
-    private int preparedBytes;
+    private int resultLimit;
+private int preparedBytes;
     private int preparedSteps;
     private boolean welcomed;
     private boolean founded;
@@ -143,7 +144,10 @@ final class Connection implements Link.Listener {
         }
     }
 
-    /** A node that has not yet told its time counts from when it takes the call. */
+    /** For the one-shot calls that follow. Zero sets no limit. */
+void limitResults(int bytes) { if (bytes != resultLimit) { resultLimit = bytes; send(new Request.ResultLimit(bytes)); } }
+
+/** A node that has not yet told its time counts from when it takes the call. */
     private int stampAndTimeoutMs(long runBy) {
         long now = timing.recent();
         long left = runBy - now;

@@ -266,7 +266,13 @@ final class LeaderSession {
         }
     }
 
-    /** It has no record, so a new number hides nothing. Only its program shows whether it could have committed without one. */
+    /** Returns the call, which has left no record, and is no longer in flight. */
+@Nullable Call onOutgrown(Reply.Outgrown outgrown) {
+Call call = remove(outgrown.sequence());
+if (call != null) { unsent.onRan(call); call.firstSent = null; call.outgrownBytes = outgrown.resultBytes(); sendWhatFits(); }
+return call; }
+
+/** It has no record, so a new number hides nothing. Only its program shows whether it could have committed without one. */
     private void askAgainWhole(Call call, Connection manager) {
         call.sequence = sequences.getAsLong();
         lastSequence = call.sequence;

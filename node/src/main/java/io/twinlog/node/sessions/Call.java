@@ -38,7 +38,10 @@ final class Call {
     long deadlineNanos;
     long sentAtNanos;
 
-    /** Whether it was sent before and may have committed then, which only the loop can find out. */
+/** Its caller has no room for larger results. */
+int mostResultBytes;
+
+/** Whether it was sent before and may have committed then, which only the loop can find out. */
     boolean mayHaveRun;
 
     /** Whether it may run only under the node's one permit for large runs. */
@@ -107,7 +110,7 @@ final class Call {
 
     void read(Session owner, Inbox.@Nullable Frame from, ByteSource in, long sentAtNanos) {
         encoded.read(in);
-        session = owner;
+        session = owner; mostResultBytes = Integer.MAX_VALUE;
         frame = from == null ? null : from.retain();
         this.sentAtNanos = sentAtNanos;
         deadlineNanos = sentAtNanos + TimeUnit.MILLISECONDS.toNanos(encoded.timeoutMs());

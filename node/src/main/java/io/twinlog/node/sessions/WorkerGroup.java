@@ -34,6 +34,7 @@ public final class WorkerGroup {
 
     private volatile TableView view = new TableView.Unfit();
     private volatile boolean following;
+private volatile int featureLevel;
     private volatile Reply.Pong pong = new Reply.Pong(0, 0);
     private volatile Schema schema = Schema.EMPTY;
     private volatile long suspectBefore;
@@ -103,7 +104,11 @@ public final class WorkerGroup {
         return firstSent != null && firstSent.diskPosition() < suspectBefore;
     }
 
-    /** The answer to a ping. */
+    public int featureLevel() { return featureLevel; }
+
+public void noteFeatureLevel(int level) { if (featureLevel != level) { featureLevel = level; } }
+
+/** The answer to a ping. */
     public Reply.Pong pong() {
         return pong;
     }

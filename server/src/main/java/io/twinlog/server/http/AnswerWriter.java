@@ -1,5 +1,6 @@
 package io.twinlog.server.http;
 
+import io.netty.util.ReferenceCountUtil;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -65,15 +66,28 @@ final class AnswerWriter {
         return bytesWritten;
     }
 
-    /** @param next runs on the connection's thread once the answer has left, unless the connection is then closed */
-    void send(HttpRequest request, HttpAnswer.Whole answer, boolean keepAlive, Runnable next) {
+    /** What an answer that holds so much takes while it is written in pieces. */
+static long bytesOfLong(long heldBytes) { return heldBytes + BodyChunks.BYTES + WRITER_BYTES; }
+
+/** Whether there is no room to write this answer now. */
+boolean shouldWait(HttpAnswer.Whole answer) {
+if (hasRoom(answer, bytesOfLong(answer.heldBytes()))) { return false; }
+ByteBuf content = BodyChunks.ifShort(answer.body(), channel.alloc());
+boolean fits = content != null && hasRoom(answer, content.readableBytes());
+ReferenceCountUtil.release(content);
+return !fits; }
+
+/**
+ * @param tookRoom whether an {@link AnswerRoom} has been taken for it, so that it must not be refused
+ * @param next runs on the connection's thread once the answer has left, unless the connection is then closed
+ */
+void send(HttpRequest request, HttpAnswer.Whole answer, boolean tookRoom, boolean keepAlive, Runnable next) {
         ByteBuf content = BodyChunks.ifShort(answer.body(), channel.alloc());
-        long bytes = content != null ? content.readableBytes() : answer.heldBytes() + BodyChunks.BYTES + WRITER_BYTES;
-        if (!hasRoom(answer, bytes) && !takeRoomBeside(bytes)) {
+        long bytes = content != null ? content.readableBytes() : bytesOfLong(answer.heldBytes()); if (!tookRoom && !hasRoom(answer, bytes) && !takeRoomBeside(bytes)) {
             if (content != null) {
                 content.release();
             }
-            send(request, refusals.apply(noRoomFor(answer)), keepAlive, next);
+            send(request, refusals.apply(noRoomFor(answer)), false, keepAlive, next);
         } else if (content != null) {
             sendShort(request, answer, content, keepAlive, next);
         } else {

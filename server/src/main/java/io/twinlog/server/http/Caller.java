@@ -16,7 +16,8 @@ final class Caller {
     private final Deadline deadline;
     private final BooleanSupplier waits;
     private Gateways.@Nullable Gateway gateway;
-    private boolean keyed;
+    private @Nullable AnswerRoom room;
+private boolean keyed;
 
     Caller(Gateways gateways, HttpRequest head, long arrivedNanos, BooleanSupplier waits) {
         this.gateways = gateways;
@@ -64,7 +65,16 @@ final class Caller {
         return gateway.client.onlyWhile(waits);
     }
 
-    /** The request has ended. */
+    /** The same for a transaction that may write, and so must have room for its answer first. */
+Twinlog untimedWriter() { room = gateways.newAnswerRoom(); return room == null ? untimedClient() : untimedClient().within(room); }
+
+/** Null unless a write has taken room for its answer. */
+@Nullable AnswerRoom room() { return room != null && room.isTaken() ? room : null; }
+
+/** The answer now counts by itself. */
+void releaseRoom() { if (room != null) { room.release(); } }
+
+/** The request has ended. */
     void leave() {
         if (gateway != null) {
             gateway.leave();

@@ -1,5 +1,7 @@
 package io.twinlog.server.http;
 
+import org.jspecify.annotations.Nullable;
+import io.twinlog.ports.FeatureLevel;
 import io.netty.channel.EventLoop;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.internal.Holdings;
@@ -63,7 +65,10 @@ final class Gateways {
         this.needsCredentials = node.authenticator() != Authenticator.OPEN;
     }
 
-    Authenticator authenticator() {
+    /** Null below feature level 6, where the lock manager may not know how to keep to it. */
+@Nullable AnswerRoom newAnswerRoom() { return node.workerGroup().featureLevel() >= FeatureLevel.RELEASE_0_7 ? new AnswerRoom(node.workerGroup().budget.http().results()) : null; }
+
+Authenticator authenticator() {
         return node.authenticator();
     }
 

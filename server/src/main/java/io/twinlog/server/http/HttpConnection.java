@@ -1,5 +1,6 @@
 package io.twinlog.server.http;
 
+import java.util.concurrent.TimeUnit;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -20,6 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+private static final long RETRY_MILLIS = 100;
 
     private enum Stage {
         READING,
@@ -56,7 +58,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
         context.executor().execute(() -> {
             switch (arrival) {
                 case Refused refused ->
-                    answer(refused.head(), dispatcher.explain(refused.why()), !refused.last(), () -> {});
+                    answer(refused.head(), dispatcher.explain(refused.why()), !refused.last(), false, () -> {});
                 case Complete request -> parts.halfClose.ifCallerWaits(() -> run(request));
             }
         });
@@ -82,8 +84,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
     }
 
     private void finish(HttpRequest head, HttpAnswer answer, Caller caller) {
-        parts.room.release();
-        answer(head, answer, true, caller::leave);
+        AnswerRoom room = caller.room();
+if (room != null && !room.coversWriting() && channel.isActive() && answer instanceof HttpAnswer.Whole whole && parts.writer.shouldWait(whole)) {
+// The request keeps its own room meanwhile, which holds further ones back.
+var _ = channel.eventLoop().schedule(() -> finish(head, answer, caller), RETRY_MILLIS, TimeUnit.MILLISECONDS);
+return; }
+parts.room.release(); answer(head, answer, true, room != null, caller::leave); caller.releaseRoom();
         if (stage == Stage.WATCHING || !channel.isActive()) {
             onAnswered();
         }
@@ -96,7 +102,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
         }
     }
 
-    private void answer(HttpRequest head, HttpAnswer answer, boolean reusable, Runnable onEnded) {
+    private void answer(HttpRequest head, HttpAnswer answer, boolean reusable, boolean tookRoom, Runnable onEnded) {
         try {
             switch (answer) {
                 case HttpAnswer.Whole whole -> {
@@ -104,7 +110,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
                     onEnded.run();
                     boolean keepAlive =
                             reusable && HttpUtil.isKeepAlive(head) && !dispatcher.drain.closesAfter(head.uri());
-                    parts.writer.send(head, whole, keepAlive, this::readNext);
+                    parts.writer.send(head, whole, tookRoom, keepAlive, this::readNext);
                 }
                 case HttpAnswer.Lines lines -> {
                     stage = Stage.WATCHING;

@@ -1,5 +1,6 @@
 package io.twinlog.server.json;
 
+import io.twinlog.protocol.Limits;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.KeyedCall;
 import io.twinlog.client.Prepared;
@@ -58,31 +59,37 @@ public final class JsonTransactions {
     }
 
     private final Twinlog client;
-    private final Templates templates;
+    private final Twinlog writer;
+private final Templates templates;
     private final Executor parser;
     private final @Nullable Deadline deadline;
     private final @Nullable Function<Twinlog, KeyedCall> keyed;
 
     /** Each call takes the client's own timeout, unless the request names one. */
     public JsonTransactions(Twinlog client, @Nullable Function<Twinlog, KeyedCall> keyed) {
-        this(client, new Templates(), Runnable::run, null, keyed);
+        this(client, client, new Templates(), Runnable::run, null, keyed);
     }
 
-    /** @param keyed unless it is null, a write runs at most once for the key that this gives it */
-    public JsonTransactions(
-            Twinlog client,
+    /**
+ * @param writer the client's view for transactions that may write
+ * @param keyed unless it is null, a write runs at most once for the key that this gives it
+ */
+public JsonTransactions(Twinlog client, Twinlog writer,
             Templates templates,
             Executor parser,
             @Nullable Deadline deadline,
             @Nullable Function<Twinlog, KeyedCall> keyed) {
         this.keyed = keyed;
-        this.client = client;
+        this.client = client; this.writer = writer;
         this.templates = templates;
         this.parser = parser;
         this.deadline = deadline;
     }
 
-    /** Fails, at once or later, with a {@link Failure} or a {@link TwinlogException}. */
+    /** The most that {@link Answered#heldBytes} can be for results of this size, without their outline. */
+public static long mostHeldBytes(int resultBytes) { return 2L * resultBytes + (long) ROW_BYTES * Math.min(Limits.READ_ROWS, resultBytes / 4); }
+
+/** Fails, at once or later, with a {@link Failure} or a {@link TwinlogException}. */
     public CompletableFuture<Answered> run(byte[] json) {
         // Each attempt parses again, because the text is many times smaller to keep than its tree.
         return new Attempt(json, () -> Json.parse(json), 0).start();
@@ -92,22 +99,22 @@ public final class JsonTransactions {
         return new Attempt(null, () -> request, 0).start();
     }
 
-    private Twinlog timed(TransactionRequest.Terms terms) {
+    private Twinlog timed(Twinlog view, TransactionRequest.Terms terms) {
         Duration timeout = terms.timeout();
         if (deadline != null) {
-            return (timeout == null ? deadline : deadline.after(timeout)).applyTo(client);
+            return (timeout == null ? deadline : deadline.after(timeout)).applyTo(view);
         }
-        return timeout == null ? client : client.withTimeout(timeout);
+        return timeout == null ? view : view.withTimeout(timeout);
     }
 
     /** A stale read must work with no lock manager, so it takes the schema that its node sends with any answer. */
     private CompletableFuture<Schema> readSchema(TransactionRequest.Terms terms) {
         return terms.read() == TransactionRequest.Read.STALE
-                ? timed(terms)
+                ? timed(client, terms)
                         .staleReads()
                         .runAsync(Prepared.NOTHING, Arguments.none())
                         .thenApply(_ -> client.tables().lastKnownSchema())
-                : timed(terms).tables().schemaAsync();
+                : timed(client, terms).tables().schemaAsync();
     }
 
     /** One try, under the newest schema that is known when it begins. */
@@ -157,7 +164,7 @@ public final class JsonTransactions {
                     || List.of(ErrorCode.BAD_REQUEST, ErrorCode.TOO_LARGE).contains(failure.code())) {
                 throw failure;
             }
-            return keyed.apply(timed(terms))
+            return keyed.apply(timed(writer, terms))
                     .recallAsync(failure)
                     .thenApply(first -> new Answered(Prepared.once(Outline.of(request.field("steps"))), first));
         }
@@ -169,7 +176,7 @@ public final class JsonTransactions {
         private CompletableFuture<Answered> send(TransactionRequest request, long typedByRevision) {
             TransactionRequest.Terms terms = request.terms();
             Prepared program = request.program();
-            Twinlog view = timed(terms).inEpoch(request.epoch());
+            Twinlog view = timed(program.mayWrite() ? writer : client, terms).inEpoch(request.epoch());
             CompletableFuture<Result> result = switch (terms.read()) {
                 case null ->
                     keyed == null

@@ -26,43 +26,41 @@ class AnswerWriterTest {
     void modestReadsAreAnsweredInTurnWhileSlowReadersHoldThePool() {
         slowReaders.add(2L * POOL_BYTES);
 
-        assertThat(bodyOf(send(RESULTS, null))).isEqualTo(RESULTS);
-        assertThat(bodyOf(send(RESULTS, null))).isEqualTo(RESULTS);
+        assertThat(bodyOf(send(RESULTS))).isEqualTo(RESULTS);
+        assertThat(bodyOf(send(RESULTS))).isEqualTo(RESULTS);
     }
 
     @Test
     void onlyOneModestAnswerIsHeldBesideThePool() {
         slowReaders.add(2L * POOL_BYTES);
-        assertThat(bodyOf(send("r".repeat(POOL_BYTES / 8), null))).contains("no room for another large answer");
+        assertThat(bodyOf(send("r".repeat(POOL_BYTES / 8)))).contains("no room for another large answer");
 
         Permit.Place slowReader = pool.beside().newPlace();
         assertThat(slowReader.ask()).isTrue();
-        assertThat(bodyOf(send(RESULTS, null))).contains("no room for another large answer");
+        assertThat(bodyOf(send(RESULTS))).contains("no room for another large answer");
 
         slowReader.leave();
-        assertThat(bodyOf(send(RESULTS, null))).isEqualTo(RESULTS);
+        assertThat(bodyOf(send(RESULTS))).isEqualTo(RESULTS);
     }
 
     @Test
-    @KnownBug(journal = "k11-http-answer-without-room", failsWith = "this node has no room for its results")
-    void aWriteThatHasCommittedIsAnsweredThoughSlowReadersHeldAllTheRoom() {
-        Permit.Place slowReader = pool.beside().newPlace();
-        slowReader.ask();
-        slowReaders.add(2L * POOL_BYTES);
-        EmbeddedChannel channel = send(RESULTS, new Version(1, 7));
-        slowReaders.add(-2L * POOL_BYTES);
-        slowReader.leave();
+    void theAnswerToAWriteWaitsWhileSlowReadersHoldAllTheRoom() {
+AnswerWriter writer = new AnswerWriter(new EmbeddedChannel(), pool, _ -> answer(503, "", null));
+slowReaders.add(2L * POOL_BYTES);
+assertThat(writer.shouldWait(answer(200, RESULTS, new Version(1, 7)))).isTrue();
+assertThat(writer.shouldWait(answer(200, "short", new Version(1, 7)))).isFalse();
 
-        assertThat(bodyOf(channel)).isEqualTo(RESULTS);
-    }
+slowReaders.add(-POOL_BYTES);
+assertThat(writer.shouldWait(answer(200, RESULTS, new Version(1, 7)))).isFalse();
+}
 
     /** Answers a request on a new connection. */
-    private EmbeddedChannel send(String text, @Nullable Version wrote) {
+    private EmbeddedChannel send(String text) {
         EmbeddedChannel channel = new EmbeddedChannel();
         new AnswerWriter(channel, pool, failure -> answer(failure.code().httpStatus(), failure.toString(), null))
                 .send(
                         new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/tx"),
-                        answer(200, text, wrote),
+                        answer(200, text, null), false,
                         true,
                         () -> {});
         return channel;

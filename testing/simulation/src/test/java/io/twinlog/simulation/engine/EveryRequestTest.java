@@ -100,7 +100,7 @@ class EveryRequestTest extends EngineScenario {
                         Long.MAX_VALUE,
                         LongStream.range(0, Limits.CALLS_IN_FLIGHT).toArray()),
                 20);
-        Stream.of(new Request.Ping(), new Request.Unwatch(1), new Request.SentAt(1), new Request.Goodbye())
+        Stream.of(new Request.Ping(), new Request.Unwatch(1), new Request.SentAt(1), new Request.ResultLimit(1), new Request.Goodbye())
                 .forEach(request -> flood(request, FLOOD));
         add(Request.Attach.class, _ -> many(FLOOD, number -> new Request.Attach(-1 - number, 1)))
                 .gets(NO_ANSWER);
