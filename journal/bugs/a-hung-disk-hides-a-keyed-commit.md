@@ -1,7 +1,10 @@
-# A keyed request can end unknown though it has committed, or end late (open)
+# A keyed request hid that it had committed, or ended late
 
 - **Found by** a review of two earlier fixes.
-- **How it showed.** If the disks hang just after a keyed disk commit, its error does not say that it has committed. By reading, a repeat whose version was never noted gets `unknown_outcome`, and a look-up that begins at the deadline [takes a quarter of the timeout](k7-keyed-write-outlasts-its-deadline.md).
-- **Cause.** [The answer waits](a-keyed-disk-write-ends-unknown.md) until no reset can change its version, and the client keeps the record in calls of its own.
-- **Fix.** None, and none was tried. Keeping the keys in the lock manager would end the last two. The first needs an interim reply.
-- **Test.** `KeyedCallTest.aDiskRequestThatIsPublishedButNotSettledSaysThatItHasCommitted`, which is expected to fail. It covers only the first.
+- **How it showed.** If the disks hung just after a keyed disk commit, its error did not say that it had committed. A look-up that began at the deadline took a quarter of the timeout more.
+- **Cause.** [The answer waits](a-keyed-disk-write-ends-unknown.md) until no reset can change its version, and nothing came before it. `Asking` gave late calls that quarter.
+- **Fix.** While the answer waits, the lock manager sends `AnswerTables` with no tables, which older clients pass over. The error at the deadline then says that the call has committed. Its code stays `unknown_outcome`, since there is no answer to give. Every call of an asking ends by its deadline.
+- **Cost.** One more small reply for each keyed disk write. A look-up that would have ended in that quarter is now `unknown_outcome`.
+- **Test.** `KeyedCallTest.aDiskRequestThatIsPublishedButNotSettledSaysThatItHasCommitted`; `KeyedDeadlineTest`
+
+A repeat whose version was never noted is [another bug](an-unnoted-version-leaves-the-history.md).

@@ -10,4 +10,4 @@
 
 **Test.** `KeyedCallTest.aDiskRequestEndsNearItsDeadlineThoughTheDisksHangJustAfterItsCommit`.
 
-**Cost.** A call that begins near the deadline still gets a quarter of the timeout, so an asking can end that much late.
+**Cost.** None. A call that began near the deadline [used to get more time](a-hung-disk-hides-a-keyed-commit.md).

@@ -19,18 +19,13 @@ final class Asking {
         this.deadline = calls.terms().deadline();
     }
 
-    /** The caller's own terms. A call that comes at the deadline still gets a quarter of the timeout, to finish what has committed. */
-    Twinlog onItsTerms() {
-        return new Twinlog(calls.withTimeout(Duration.ofNanos(Math.max(nanosLeft(), 1 + calls.timeoutNanos() / 4))));
-    }
-
-    /** For a call that comes before the request has run, and so gets no more than the time that is left. */
+    /** The caller's own terms, with no more than the time that is left. */
     Twinlog inTime() {
         return new Twinlog(calls.withTimeout(Duration.ofNanos(Math.max(1, nanosLeft()))));
     }
 
     Twinlog inAnyEpoch() {
-        return onItsTerms().inEpoch(0);
+        return inTime().inEpoch(0);
     }
 
     Twinlog patiently() {

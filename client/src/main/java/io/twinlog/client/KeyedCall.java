@@ -128,7 +128,7 @@ public final class KeyedCall {
          */
         private CompletableFuture<Result> spill(Throwable noRoom) {
             long epoch = ((TwinlogException) TwinlogException.unwrap(noRoom)).epoch();
-            return record.runSpilling(asking.onItsTerms(), program, arguments, epoch)
+            return record.runSpilling(asking.inTime(), program, arguments, epoch)
                     .exceptionallyCompose(thrown -> TwinlogException.unwrap(thrown) instanceof TwinlogException error
                                     && Asking.isRefusedForGood(error)
                             ? again(table)
@@ -205,7 +205,7 @@ public final class KeyedCall {
     private CompletableFuture<Result> noteVersion(
             Asking asking, RequestRecord filed, String table, Result result, boolean isSettled) {
         boolean isFinal = isSettled || table.equals(RequestRecord.IN_MEMORY);
-        Twinlog db = (isFinal ? asking.patiently() : asking.onItsTerms().regardless()).inEpoch(result.epoch());
+        Twinlog db = (isFinal ? asking.patiently() : asking.inTime().regardless()).inEpoch(result.epoch());
         CompletableFuture<Result> note =
                 filed.note(db, table, with("answer", result.version().toString()));
         if (isFinal) {

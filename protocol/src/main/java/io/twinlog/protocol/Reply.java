@@ -48,6 +48,7 @@ public sealed interface Reply {
     /**
      * From version 5. It comes just before a {@link Done} that is given again from its record, and has those of its tables that
      * have changed since, as they were. A node leaves it out if it does not know them, or if the connection is congested.
+     * One with no tables comes while a keyed disk commit waits for its version, and says only that the call has committed.
      */
     record AnswerTables(long sequence, Schema tables) implements Reply {}
 

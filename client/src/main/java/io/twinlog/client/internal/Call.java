@@ -66,6 +66,9 @@ public abstract class Call extends Flight {
     /** Whether it has been sent again, so that its answer may be that of an earlier lock manager. */
     boolean resent;
 
+/** Whether a lock manager has said that it has committed on disk. */
+boolean isOnDisk;
+
     /** Whether it was last sent only to learn its outcome, since its caller no longer wants it to run. */
     boolean isOnlyAskedAbout;
 
@@ -299,7 +302,7 @@ to.call(sequence, runBy, epoch, mark != null ? mark : firstSent, commandFor(to))
 
     /** Ends a call that no node has answered, saying no more of its outcome than is known. */
     void abandon(boolean sent, String why) {
-        if (sent && hasEffect) {
+        if (sent && isOnDisk) { fail(ErrorCode.UNKNOWN_OUTCOME, "it has committed, but " + why); } else if (sent && hasEffect) {
             fail(ErrorCode.UNKNOWN_OUTCOME, "it was sent and may have taken effect, but " + why);
         } else if (lastRefusal != null) {
             failed(lastRefusal);

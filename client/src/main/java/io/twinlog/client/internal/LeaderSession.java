@@ -233,7 +233,7 @@ final class LeaderSession {
     }
 
     void onTables(Reply.AnswerTables answer) {
-        answerTables = answer;
+        answerTables = answer; Call call = inFlight.get(answer.sequence()); if (call != null && answer.tables().tables().isEmpty()) { call.isOnDisk = true; }
     }
 
     void holdConfirmations() {

@@ -1,5 +1,6 @@
 package io.twinlog.node.leader;
 
+import io.twinlog.protocol.Schema;
 import io.twinlog.node.sessions.DiskCommitQueue;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
@@ -240,11 +241,12 @@ final class DiskCommits implements DiskCommitQueue {
     /**
      * A reset would change the version of a commit that is not settled, and a keyed request must get the same one again. Any
      * change to the tables that it has locked comes later in the disk log than its settlement, so the answer still precedes that.
+     * Meanwhile the caller is told that the call has committed, since the disks may hang.
      */
-    void whenVersionIsFinal(long index, Runnable answer) {
+void whenVersionIsFinal(long index, Consumer<Reply> caller, Runnable answer) {
         DiskCommand.Commit unsettled = context.disk().outbox().get(index);
         if (unsettled != null && requests.isKeyed(unsettled, context.memory().schema())) {
-            awaitingSettlement.computeIfAbsent(index, _ -> new ArrayList<>(1)).add(answer);
+            awaitingSettlement.computeIfAbsent(index, _ -> new ArrayList<>(1)).add(answer); caller.accept(new Reply.AnswerTables(unsettled.call().sequence(), Schema.EMPTY));
             settlementWanted = true;
         } else {
             answer.run();
@@ -315,7 +317,7 @@ final class DiskCommits implements DiskCommitQueue {
                 pending.pass.leave();
                 byte[] result = commit.result();
                 outcomeRoom.onPublished(pending.call.clientId(), result.length);
-                sequencer.afterCommit(() -> whenVersionIsFinal(index, () -> answer(pending, position, result)));
+                sequencer.afterCommit(() -> whenVersionIsFinal(index, pending.caller, () -> answer(pending, position, result)));
             }
             sequencer.proposeIfLarge();
         }

@@ -71,7 +71,7 @@ final class Resends implements ResentCall.Judge {
                     : Objects.requireNonNull(
                             context.memory().outcomes().publishedPositions().get(onDisk.diskIndex()));
             Reply.Done done = new Reply.Done(id.sequence(), onDisk.epoch(), position, onDisk.result());
-            diskCommits.whenVersionIsFinal(onDisk.diskIndex(), () -> replay(caller, call, done));
+            diskCommits.whenVersionIsFinal(onDisk.diskIndex(), caller, () -> replay(caller, call, done));
         } else {
             if (!firstSent.session().equals(new Version(epoch, session.openedAt())) && call.mayWrite()) {
                 checkLostSession(firstSent, call);
