@@ -7,8 +7,7 @@ import java.util.Arrays;
 
 /** A compiled {@link Condition}. */
 sealed interface CompiledCondition {
-    /** A filter is tested for each row, so each of its terms counts as the comparing of a number, whatever it does. */
-    int TERM_BYTES = Long.BYTES;
+    
 
     record Found(int step) implements CompiledCondition {}
 
@@ -45,7 +44,7 @@ sealed interface CompiledCondition {
 
     /** Tests of the class cost less than a call through the interface. */
     static boolean holds(CompiledCondition check, CallFrame frame) {
-        frame.examine(TERM_BYTES);
+        frame.countTerm();
         if (check instanceof Found found) {
             return frame.hasFound(found.step);
         } else if (check instanceof Compare compare) {

@@ -179,7 +179,7 @@ sealed interface Operand {
                         "cannot join " + Values.typeName(frame.tag(a)) + " and " + Values.typeName(frame.tag(b)));
             }
             if (tag == Values.NULL) {
-                frame.examine(CompiledCondition.TERM_BYTES);
+                frame.countTerm();
                 return CallFrame.EMPTY;
             }
             byte[] array = frame.memory.array();

@@ -291,8 +291,8 @@ class AmplifiersTest extends EngineScenario {
     @Test
     void aCountPaysForEachTermOfItsFilter() {
         load(20_000, (steps, number) -> steps.put(MEMORY, row(numbered(number), number)));
-        await(db.runAsync(countOfFirst(300)));
-        assertFails(db.runAsync(countOfFirst(1000)), ErrorCode.TOO_LARGE, "values computed or compared");
+        await(db.runAsync(countOfFirst(550)));
+        assertFails(db.runAsync(countOfFirst(1000)), ErrorCode.TOO_LARGE, "conditions tested");
     }
 
     private static Steps countOfFirst(int numbers) {

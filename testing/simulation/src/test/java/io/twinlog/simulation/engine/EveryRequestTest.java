@@ -256,7 +256,7 @@ class EveryRequestTest extends EngineScenario {
                                         scan(MEMORY, 1, null),
                                         count)),
                                 1))
-                .gets("values computed or compared");
+                .gets("conditions tested");
     }
 
     private static Stream<Class<?>> kindsOf(Class<?> type) {
