@@ -1,9 +1,9 @@
 package io.twinlog.client;
 
-import io.twinlog.client.internal.ResultRoom;
 import io.twinlog.client.internal.Call;
 import io.twinlog.client.internal.ClientCore;
 import io.twinlog.client.internal.ColumnNames;
+import io.twinlog.client.internal.ResultRoom;
 import io.twinlog.client.internal.Statement;
 import io.twinlog.client.internal.Timing;
 import io.twinlog.client.port.Driver;
@@ -26,7 +26,9 @@ record Calls(
         Client client,
         long timeoutNanos,
         long epoch,
-        @Nullable String node, BooleanSupplier wanted, @Nullable ResultRoom room) {
+        @Nullable String node,
+        BooleanSupplier wanted,
+        @Nullable ResultRoom room) {
     private static final int CALL_OVERHEAD_BYTES = 256;
 
     static Duration checkTimeout(Duration timeout) {
@@ -59,9 +61,11 @@ record Calls(
         return new Calls(client, timeoutNanos, epoch, node, () -> wanted.getAsBoolean() && holds(condition), room);
     }
 
-    Calls within(ResultRoom results) { return new Calls(client, timeoutNanos, epoch, node, wanted, results); }
+    Calls within(ResultRoom results) {
+        return new Calls(client, timeoutNanos, epoch, node, wanted, results);
+    }
 
-/** For a call that must be made even if its caller has gone. */
+    /** For a call that must be made even if its caller has gone. */
     Calls regardless() {
         return new Calls(client, timeoutNanos, epoch, node, Call.Terms.ALWAYS, room);
     }
@@ -188,7 +192,8 @@ record Calls(
                 Call.Terms terms,
                 Callback callback) {
             super(command, statement, hasEffect, terms);
-            this.callback = callback; this.room = room();
+            this.callback = callback;
+            this.room = room();
             this.needsLevel5 = statement != null && statement.protocolVersion() > Wire.LOWEST_VERSION;
         }
 

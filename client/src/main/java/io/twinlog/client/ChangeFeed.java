@@ -69,15 +69,13 @@ final class ChangeFeed implements Watch.Source {
                     ErrorCode.BAD_REQUEST, "version " + after + " is in the future; the latest is " + now);
         }
         reader.through = now;
-        return reader.readPage(now)
-                .exceptionallyCompose(this::unlessDropped)
-                .thenApply(empty -> {
-                    begunUnder = calls.core().catalog().newest();
-                    reader.noteNode(empty.seen());
-                    reader.through = after == null ? now : after;
-                    followingUntil = calls.timing().now() + LONGEST_SILENCE;
-                    return reader.through;
-                });
+        return reader.readPage(now).exceptionallyCompose(this::unlessDropped).thenApply(empty -> {
+            begunUnder = calls.core().catalog().newest();
+            reader.noteNode(empty.seen());
+            reader.through = after == null ? now : after;
+            followingUntil = calls.timing().now() + LONGEST_SILENCE;
+            return reader.through;
+        });
     }
 
     /** A memory table may have taken the name of one that the watch is meant for. The first poll then tells of the drop. */
@@ -141,7 +139,8 @@ final class ChangeFeed implements Watch.Source {
                     throw TwinlogException.of(ErrorCode.UNAVAILABLE, "a reset has overtaken the read");
                 }
                 reader.deliver(
-                        page, () -> {
+                        page,
+                        () -> {
                             awaitsListener = false;
                             goOn(reader.through.compareTo(until) < 0, until, askedAt);
                         },

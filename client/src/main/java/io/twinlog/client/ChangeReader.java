@@ -102,10 +102,7 @@ final class ChangeReader {
      * It is a gap if a reset has moved changes that the listener may or may not have had.
      */
     CompletableFuture<ChangePage> readPage(Version until) {
-        if (awaitsRoom()
-                && !calls.core()
-                        .pages()
-                        .mayAskAgain(declinedBytes)) {
+        if (awaitsRoom() && !calls.core().pages().mayAskAgain(declinedBytes)) {
             return CompletableFuture.failedFuture(noRoom());
         }
         declinedBytes = 0;
@@ -172,10 +169,19 @@ final class ChangeReader {
             return;
         }
         try {
-            take(page); mailbox.execute(() -> { release.run(); calls.driver().execute(then); }); } catch (RuntimeException | OutOfMemoryError error) { release.run(); throw error; } }
+            take(page);
+            mailbox.execute(() -> {
+                release.run();
+                calls.driver().execute(then);
+            });
+        } catch (RuntimeException | OutOfMemoryError error) {
+            release.run();
+            throw error;
+        }
+    }
 
     /** Its place moves only once the listener has been sent an event, so after a full heap it can read on from there. */
-void take(ChangePage page) {
+    void take(ChangePage page) {
         if (page.isGap()) {
             skipTo(page.through());
         } else {
@@ -188,15 +194,27 @@ void take(ChangePage page) {
         List<WatchEvent.Change> changes = changesOf(page);
         if (!changes.isEmpty()) {
             enter(page.epoch());
-            advance(changes, page.through().epoch() == page.epoch() ? page.through() : changes.get(changes.size() - 1).version());
+            advance(
+                    changes,
+                    page.through().epoch() == page.epoch()
+                            ? page.through()
+                            : changes.get(changes.size() - 1).version());
         }
         enter(page.through().epoch());
         if (through.compareTo(page.through()) < 0) {
-            Version end = page.through(); if (isMovedIn(end.epoch(), end)) {
+            Version end = page.through();
+            if (isMovedIn(end.epoch(), end)) {
                 // A new watch must not resume before a moved commit that this one would drop.
-                end = new Version(end.epoch(), Math.max(end.position(), Version.END_OF_EPOCH + lastDiskIndex)); } advance(new ArrayList<>(), end); } }
+                end = new Version(end.epoch(), Math.max(end.position(), Version.END_OF_EPOCH + lastDiskIndex));
+            }
+            advance(new ArrayList<>(), end);
+        }
+    }
 
-private void advance(List<WatchEvent.Change> changes, Version end) { tell(new WatchEvent.Changes(changes, end)); through = end; }
+    private void advance(List<WatchEvent.Change> changes, Version end) {
+        tell(new WatchEvent.Changes(changes, end));
+        through = end;
+    }
 
     private List<WatchEvent.Change> changesOf(ChangePage page) {
         List<WatchEvent.Change> changes = new ArrayList<>();
@@ -228,13 +246,17 @@ private void advance(List<WatchEvent.Change> changes, Version end) { tell(new Wa
                 return;
             }
         }
-        tell(new WatchEvent.Gap(version)); through = version;
+        tell(new WatchEvent.Gap(version));
+        through = version;
     }
 
     /** Tells the listener of a reset, unless it is in this epoch already. */
     void enter(long epoch) {
         if (epoch > through.epoch()) {
-            Version start = new Version(epoch, 0); tell(new WatchEvent.Reset(start)); through = start; lastDiskIndex = 0;
+            Version start = new Version(epoch, 0);
+            tell(new WatchEvent.Reset(start));
+            through = start;
+            lastDiskIndex = 0;
         }
     }
 

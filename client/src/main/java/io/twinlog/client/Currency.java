@@ -28,7 +28,8 @@ final class Currency {
 
     Currency(Calls calls, Mailbox mailbox) {
         this.timing = calls.timing();
-        this.reads = new Reads(new Calls(calls.client(), READ_TIMEOUT_NANOS, 0, calls.node(), calls.wanted(), null), false);
+        this.reads =
+                new Reads(new Calls(calls.client(), READ_TIMEOUT_NANOS, 0, calls.node(), calls.wanted(), null), false);
         this.mailbox = mailbox;
     }
 

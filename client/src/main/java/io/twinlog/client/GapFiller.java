@@ -1,6 +1,5 @@
 package io.twinlog.client;
 
-import java.util.Objects;
 import io.twinlog.client.internal.ClientCore;
 import io.twinlog.client.internal.Decoding;
 import io.twinlog.client.internal.Subscription;
@@ -15,6 +14,7 @@ import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,11 +86,22 @@ final class GapFiller implements Subscription.Listener {
     public void onChanges(Reply.Changes batch, Schema names, Decoding shared, Runnable finished) {
         if (!isFilling()) {
             pass(batch, names, shared, finished);
-            return; } else if (reader.awaitsRoom() && held.isEmpty()) {
-fillingUntil = batch.through(); finished.run(); return; }
-held.add(() -> { try { pass(batch, names, shared, finished); } catch (RuntimeException | OutOfMemoryError error) {
-// The subscription has moved on, and will not bring the batch again.
-Calls.report(error); finished.run(); fill(batch.through()); } });
+            return;
+        } else if (reader.awaitsRoom() && held.isEmpty()) {
+            fillingUntil = batch.through();
+            finished.run();
+            return;
+        }
+        held.add(() -> {
+            try {
+                pass(batch, names, shared, finished);
+            } catch (RuntimeException | OutOfMemoryError error) {
+                // The subscription has moved on, and will not bring the batch again.
+                Calls.report(error);
+                finished.run();
+                fill(batch.through());
+            }
+        });
     }
 
     private void pass(Reply.Changes batch, Schema names, Decoding shared, Runnable finished) {
@@ -216,18 +227,21 @@ Calls.report(error); finished.run(); fill(batch.through()); } });
     }
 
     private void readPage(Version until) {
-        step(until, () -> { var unused = reader.readPage(until).whenComplete((page, error) -> step(until, () -> onAnswer(until, page, error)));
+        step(until, () -> {
+            var unused = reader.readPage(until)
+                    .whenComplete((page, error) -> step(until, () -> onAnswer(until, page, error)));
         });
     }
 
     /** Takes a step of the filling. If it throws, as on a full heap, nobody else would take the next. */
-private void step(Version until, Runnable step) {
+    private void step(Version until, Runnable step) {
         try {
             if (!ended) {
                 step.run();
             }
         } catch (RuntimeException | OutOfMemoryError error) {
-            Calls.report(error); onFailure(until, error);
+            Calls.report(error);
+            onFailure(until, error);
         }
     }
 
@@ -238,20 +252,19 @@ private void step(Version until, Runnable step) {
         }
         mayBeDropped = false;
         if (page.endsBeforeTheLog()) {
-// One gap will reach to the new epoch.
-dropHeldAndReadLater(until);
+            // One gap will reach to the new epoch.
+            dropHeldAndReadLater(until);
         } else if (page.isGap()) {
             reader.take(page);
             onDelivered(until, true);
         } else {
             reader.deliver(
-                    page, () -> step(until, () -> onDelivered(until, false)),
-                    noRoom -> onFailure(until, noRoom));
+                    page, () -> step(until, () -> onDelivered(until, false)), noRoom -> onFailure(until, noRoom));
         }
     }
 
     /** The held changes may keep the subscription paused, or take the room that a page needs. The filling covers them too. */
-private void dropHeldAndReadLater(Version until) {
+    private void dropHeldAndReadLater(Version until) {
         droppedThrough = until;
         release();
         Version further = droppedThrough;
@@ -263,11 +276,17 @@ private void dropHeldAndReadLater(Version until) {
 
     private void readLater(Version until) {
         fillingUntil = until;
-        reader.calls.driver().schedule(reader.calls.timing().backoff(failures++), () -> readPage(Objects.requireNonNullElse(fillingUntil, until)));
+        reader.calls
+                .driver()
+                .schedule(
+                        reader.calls.timing().backoff(failures++),
+                        () -> readPage(Objects.requireNonNullElse(fillingUntil, until)));
     }
 
     private void onFailure(Version until, Throwable error) {
-        if (error instanceof OutOfMemoryError || reader.awaitsRoom()) { dropHeldAndReadLater(until); } else if (ChangeFeed.isPassing(error)) {
+        if (error instanceof OutOfMemoryError || reader.awaitsRoom()) {
+            dropHeldAndReadLater(until);
+        } else if (ChangeFeed.isPassing(error)) {
             readLater(until);
         } else if (error instanceof TwinlogException.Closed) {
             end(ClientCore.CLOSURE);

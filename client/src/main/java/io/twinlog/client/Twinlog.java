@@ -1,7 +1,7 @@
 package io.twinlog.client;
 
-import io.twinlog.client.internal.ResultRoom;
 import io.twinlog.client.internal.ClientCore;
+import io.twinlog.client.internal.ResultRoom;
 import io.twinlog.client.socket.Addresses;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.HistoryPosition;
@@ -76,9 +76,11 @@ public final class Twinlog implements AutoCloseable {
     }
 
     /** For a node's own clients, from feature level 6. A one-shot transaction commits only once its results have room. */
-public Twinlog within(ResultRoom room) { return new Twinlog(calls.within(room)); }
+    public Twinlog within(ResultRoom room) {
+        return new Twinlog(calls.within(room));
+    }
 
-Twinlog regardless() {
+    Twinlog regardless() {
         return new Twinlog(calls.regardless());
     }
 

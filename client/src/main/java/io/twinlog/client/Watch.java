@@ -1,11 +1,10 @@
 package io.twinlog.client;
 
-import io.twinlog.client.internal.Timing;
-import java.util.concurrent.locks.LockSupport;
 import io.twinlog.client.internal.ClientCore;
 import io.twinlog.client.internal.ColumnNames;
 import io.twinlog.client.internal.Decoding;
 import io.twinlog.client.internal.Subscription;
+import io.twinlog.client.internal.Timing;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +40,9 @@ public final class Watch implements AutoCloseable {
     }
 
     private static final long FIRST_PAUSE = 10 * Timing.MS;
-private static final long LONGEST_PAUSE = 2000 * Timing.MS;
+    private static final long LONGEST_PAUSE = 2000 * Timing.MS;
 
-private final Calls calls;
+    private final Calls calls;
     private final Mailbox mailbox;
     private final Consumer<WatchEvent> listener;
     private final Source source;
@@ -145,14 +145,22 @@ private final Calls calls;
     }
 
     /** @param waits whether a full heap is waited out */
-private WatchEvent decodeOr(WatchEvent gap, boolean waits, Reply.Changes batch, ColumnNames names, Decoding shared) {
-for (long pause = FIRST_PAUSE; ; pause = Math.min(2 * pause, LONGEST_PAUSE)) { try {
-            WatchEvent.Changes common =
-                    shared.under(names.schema(), WatchEvent.Changes.class, () -> decode(batch, names));
-            // A listener may reorder its list.
-            return new WatchEvent.Changes(new ArrayList<>(common.changes()), batch.through());
-        } catch (OutOfMemoryError full) {
-            Calls.report(full); if (!waits || closed || calls.core().isClosed()) { return gap; } LockSupport.parkNanos(pause); } }
+    private WatchEvent decodeOr(
+            WatchEvent gap, boolean waits, Reply.Changes batch, ColumnNames names, Decoding shared) {
+        for (long pause = FIRST_PAUSE; ; pause = Math.min(2 * pause, LONGEST_PAUSE)) {
+            try {
+                WatchEvent.Changes common =
+                        shared.under(names.schema(), WatchEvent.Changes.class, () -> decode(batch, names));
+                // A listener may reorder its list.
+                return new WatchEvent.Changes(new ArrayList<>(common.changes()), batch.through());
+            } catch (OutOfMemoryError full) {
+                Calls.report(full);
+                if (!waits || closed || calls.core().isClosed()) {
+                    return gap;
+                }
+                LockSupport.parkNanos(pause);
+            }
+        }
     }
 
     private WatchEvent.Changes decode(Reply.Changes batch, ColumnNames names) {
@@ -179,9 +187,10 @@ for (long pause = FIRST_PAUSE; ; pause = Math.min(2 * pause, LONGEST_PAUSE)) { t
     private final class Feed implements Source, Subscription.Listener {
         private final GapFiller filler;
         private final Subscription subscription;
-private final boolean eager;
+        private final boolean eager;
 
-        Feed(Command.Watch what, boolean eager) { this.eager = eager;
+        Feed(Command.Watch what, boolean eager) {
+            this.eager = eager;
             ChangeReader reader = reader(List.of(what.table()), what.prefix());
             reader.notePublished(Objects.requireNonNullElse(what.after(), Version.ZERO), 0);
             filler = new GapFiller(reader, this, this::cancel);
@@ -225,7 +234,7 @@ private final boolean eager;
         public void onChanges(Reply.Changes batch, Schema schema, Decoding shared, Runnable finished) {
             ColumnNames names = calls.core().catalog().namesOf(schema);
             boolean waits = !eager && filler.isInChangeLog();
-WatchEvent gap = new WatchEvent.Gap(batch.through());
+            WatchEvent gap = new WatchEvent.Gap(batch.through());
             mailbox.execute(() -> {
                 try {
                     tell(decodeOr(gap, waits, batch, names, shared));

@@ -1,14 +1,13 @@
 package io.twinlog.client;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.twinlog.client.internal.Catalog;
-import io.twinlog.client.internal.Holdings;
-import io.twinlog.client.internal.ChangeQuota;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twinlog.client.internal.Call;
+import io.twinlog.client.internal.Catalog;
+import io.twinlog.client.internal.ChangeQuota;
 import io.twinlog.client.internal.ColumnNames;
+import io.twinlog.client.internal.Holdings;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ChangePage;
 import io.twinlog.protocol.Command;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -169,102 +169,139 @@ class FullHeapTest extends ScriptedTest {
         assertThat(endings).containsExactly(answer.replace("MEMORY_FULL", "UNKNOWN_OUTCOME"));
     }
 
+    /** It has room for one thing at a time. */
+    private static final class TightQuota implements ChangeQuota {
+        boolean heapIsFull;
+        long used;
 
-/** It has room for one thing at a time. */
-private static final class TightQuota implements ChangeQuota {
- boolean heapIsFull;
- long used;
+        @Override
+        public boolean hasRoom(long held, long bytes) {
+            if (heapIsFull) {
+                heapIsFull = false;
+                throw new OutOfMemoryError("scripted");
+            }
+            return used == 0;
+        }
 
- @Override public boolean hasRoom(long held, long bytes) {
-  if (heapIsFull) { heapIsFull = false; throw new OutOfMemoryError("scripted"); }
-  return used == 0; }
+        @Override
+        public boolean mayResume(long declinedBytes, long promisedToOthers) {
+            return used == 0;
+        }
 
- @Override public boolean mayResume(long declinedBytes, long promisedToOthers) { return used == 0; }
+        @Override
+        public void add(long bytes) {
+            used += bytes;
+        }
+    }
 
- @Override public void add(long bytes) { used += bytes; }
-}
+    /** A watch from 1.10 whose node has gone on from 1.20, and that has asked the change log for the rest. */
+    private final class CatchingUp {
+        final TightQuota quota = new TightQuota();
+        final List<String> heard = new ArrayList<>();
+        final ScriptedCluster.Received stream;
+        final ScriptedCluster.Received read;
 
-/** A watch from 1.10 whose node has gone on from 1.20, and that has asked the change log for the rest. */
-private final class CatchingUp {
- final TightQuota quota = new TightQuota();
- final List<String> heard = new ArrayList<>();
- final ScriptedCluster.Received stream;
- final ScriptedCluster.Received read;
+        CatchingUp() {
+            cluster.version = Wire.RELEASE_0_6_VERSION;
+            var unused = Twinlog.options(ScriptedCluster.A)
+                    .connect(cluster, new Holdings(new Catalog(0), quota))
+                    .onNode(ScriptedCluster.A)
+                    .watchAsync("disk", List.of(), null, this::hear);
+            ScriptedCluster.Received first = cluster.nextCall();
+            first.done(10);
+            first.link().reply(new Reply.WatchEnded(first.call().sequence(), Reply.WatchEnd.GAP, new Version(1, 20)));
+            Map<Boolean, ScriptedCluster.Received> byIsWatch = Stream.of(cluster.nextCall(), cluster.nextCall())
+                    .collect(Collectors.toMap(call -> call.command() instanceof Command.Watch, call -> call));
+            stream = byIsWatch.get(true);
+            read = byIsWatch.get(false);
+        }
 
- CatchingUp() {
-  cluster.version = Wire.RELEASE_0_6_VERSION;
-  var unused = Twinlog.options(ScriptedCluster.A).connect(cluster, new Holdings(new Catalog(0), quota)).onNode(ScriptedCluster.A).watchAsync("disk", List.of(), null, this::hear);
-  ScriptedCluster.Received first = cluster.nextCall();
-  first.done(10);
-  first.link().reply(new Reply.WatchEnded(first.call().sequence(), Reply.WatchEnd.GAP, new Version(1, 20)));
-  Map<Boolean, ScriptedCluster.Received> byIsWatch = Stream.of(cluster.nextCall(), cluster.nextCall()).collect(Collectors.toMap(call -> call.command() instanceof Command.Watch, call -> call));
-  stream = byIsWatch.get(true);
-  read = byIsWatch.get(false);
- }
+        private void hear(WatchEvent event) {
+            if (event instanceof WatchEvent.Changes batch) {
+                batch.changes().forEach(change -> heard.add(change.version().toString()));
+            } else {
+                heard.add(event.toString());
+            }
+        }
 
- private void hear(WatchEvent event) {
-  if (event instanceof WatchEvent.Changes batch) { batch.changes().forEach(change -> heard.add(change.version().toString())); }
-  else { heard.add(event.toString()); }
- }
+        void send(List<Reply.Change> changes) {
+            stream.done(20);
+            stream.link().reply(new Reply.Changes(stream.call().sequence(), DISK.id(), changes, new Version(1, 25)));
+            cluster.pass(1);
+        }
+    }
 
- void send(List<Reply.Change> changes) {
-  stream.done(20);
-  stream.link().reply(new Reply.Changes(stream.call().sequence(), DISK.id(), changes, new Version(1, 25)));
-  cluster.pass(1);
- }
-}
+    private static Reply.Change changeAt(long position) {
+        return new Reply.Change(position, Keys.encode(List.of(Value.of("id"))), null, new byte[] {0, 0});
+    }
 
-private static Reply.Change changeAt(long position) {
- return new Reply.Change(position, Keys.encode(List.of(Value.of("id"))), null, new byte[] {0, 0});
-}
+    /** The log has changes at 1.15 and 1.25. */
+    private void answerFromTheLog(ScriptedCluster.Received read) {
+        Version until = ((Command.ReadChanges) read.command()).until();
+        List<Reply.Change> changes = Stream.of(changeAt(15), changeAt(25))
+                .filter(change -> change.position() <= until.position())
+                .toList();
+        read.done(
+                1,
+                0,
+                ChangePageCodec.encode(new ChangePage(
+                        false,
+                        until,
+                        1,
+                        Long.MAX_VALUE,
+                        HistoryPosition.UNKNOWN,
+                        List.of(new ChangePage.Run(DISK, changes)))));
+        cluster.pass(50);
+    }
 
-/** The log has changes at 1.15 and 1.25. */
-private void answerFromTheLog(ScriptedCluster.Received read) {
- Version until = ((Command.ReadChanges) read.command()).until();
- List<Reply.Change> changes = Stream.of(changeAt(15), changeAt(25)).filter(change -> change.position() <= until.position()).toList();
- read.done(1, 0, ChangePageCodec.encode(new ChangePage(false, until, 1, Long.MAX_VALUE, HistoryPosition.UNKNOWN, List.of(new ChangePage.Run(DISK, changes)))));
- cluster.pass(50);
-}
+    @Test
+    void aPageThatMeetsAFullHeapIsReadAgain() {
+        CatchingUp watch = new CatchingUp();
+        watch.quota.heapIsFull = true;
+        answerFromTheLog(watch.read);
+        assertThat(watch.heard).isEmpty();
 
-@Test void aPageThatMeetsAFullHeapIsReadAgain() {
- CatchingUp watch = new CatchingUp();
- watch.quota.heapIsFull = true;
- answerFromTheLog(watch.read);
- assertThat(watch.heard).isEmpty();
+        answerFromTheLog(cluster.nextCall());
+        assertThat(watch.heard).containsExactly("1.15");
+    }
 
- answerFromTheLog(cluster.nextCall());
- assertThat(watch.heard).containsExactly("1.15");
-}
+    @Test
+    void changesThatAreHeldBackMakeWayForAPage() {
+        CatchingUp watch = new CatchingUp();
+        watch.send(List.of(changeAt(25)));
+        answerFromTheLog(watch.read);
+        assertThat(watch.heard).isEmpty();
 
-@Test void changesThatAreHeldBackMakeWayForAPage() {
- CatchingUp watch = new CatchingUp();
- watch.send(List.of(changeAt(25)));
- answerFromTheLog(watch.read);
- assertThat(watch.heard).isEmpty();
+        answerFromTheLog(cluster.nextCall());
+        assertThat(watch.heard).containsExactly("1.15", "1.25");
+        assertThat(watch.quota.used).isZero();
+    }
 
- answerFromTheLog(cluster.nextCall());
- assertThat(watch.heard).containsExactly("1.15", "1.25");
- assertThat(watch.quota.used).isZero();
-}
+    @Test
+    void aDiskWatchWaitsForRoomToDecodeItsChanges() {
+        CatchingUp watch = new CatchingUp();
+        answerFromTheLog(watch.read);
+        AtomicBoolean heapIsFull = new AtomicBoolean();
+        List<Runnable> listeners = new ArrayList<>();
+        cluster.blockedListeners = listeners;
+        watch.send(new AbstractList<>() {
+            @Override
+            public Reply.Change get(int index) {
+                if (heapIsFull.getAndSet(false)) {
+                    throw new OutOfMemoryError("scripted");
+                }
+                return changeAt(25);
+            }
 
-@Test void aDiskWatchWaitsForRoomToDecodeItsChanges() {
- CatchingUp watch = new CatchingUp();
- answerFromTheLog(watch.read);
- AtomicBoolean heapIsFull = new AtomicBoolean();
- List<Runnable> listeners = new ArrayList<>();
- cluster.blockedListeners = listeners;
- watch.send(new AbstractList<>() {
-  @Override public Reply.Change get(int index) {
-   if (heapIsFull.getAndSet(false)) { throw new OutOfMemoryError("scripted"); }
-   return changeAt(25); }
+            @Override
+            public int size() {
+                return 1;
+            }
+        });
+        heapIsFull.set(true);
+        listeners.forEach(Runnable::run);
 
-  @Override public int size() { return 1; }
- });
- heapIsFull.set(true);
- listeners.forEach(Runnable::run);
-
- assertThat(heapIsFull).isFalse();
- assertThat(watch.heard).containsExactly("1.15", "1.25");
-}
-
+        assertThat(heapIsFull).isFalse();
+        assertThat(watch.heard).containsExactly("1.15", "1.25");
+    }
 }

@@ -14,8 +14,17 @@ import org.junit.jupiter.api.Test;
 class KeyedDeadlineTest extends ScriptedTest {
     @Test
     void aLookUpThatBeginsJustBeforeTheDeadlineEndsWithIt() {
-        cluster.schema = new Schema(1, 12, List.of(MEMORY, new Table(10, KeyedRequests.IN_MEMORY, List.of()), new Table(11, KeyedRequests.ON_DISK, List.of())));
-        CompletableFuture<Result> call = cluster.connect().withTimeout(Duration.ofSeconds(4)).keyed("key", new byte[0]).runAsync(WRITE, Arguments.none());
+        cluster.schema = new Schema(
+                1,
+                12,
+                List.of(
+                        MEMORY,
+                        new Table(10, KeyedRequests.IN_MEMORY, List.of()),
+                        new Table(11, KeyedRequests.ON_DISK, List.of())));
+        CompletableFuture<Result> call = cluster.connect()
+                .withTimeout(Duration.ofSeconds(4))
+                .keyed("key", new byte[0])
+                .runAsync(WRITE, Arguments.none());
         ScriptedCluster.Received run = cluster.nextCall();
         cluster.pass(3800);
         run.fail(ErrorCode.CONDITION_FAILED);

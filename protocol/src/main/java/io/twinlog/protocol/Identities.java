@@ -1,13 +1,13 @@
 package io.twinlog.protocol;
 
-import java.util.function.IntFunction;
-import java.util.Optional;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.zip.CRC32;
 
 /**
@@ -61,8 +61,8 @@ public record Identities(
      */
     public Identities ofEditCreating(List<Table> created, IntFunction<Optional<Version>> olderDrops) {
         Map<Integer, TableIdentity> made = new TreeMap<>();
-        created.forEach(table ->
-                made.put(table.id(), new TableIdentity(history.random(), lastDropOf(table.name(), olderDrops), Version.ZERO)));
+        created.forEach(table -> made.put(
+                table.id(), new TableIdentity(history.random(), lastDropOf(table.name(), olderDrops), Version.ZERO)));
         return new Identities(history, lastChange, made, List.of());
     }
 
@@ -73,7 +73,9 @@ public record Identities(
                 .filter(tombstone -> tombstone.nameChecksum == checksum)
                 .map(Tombstone::droppedAt)
                 .reduce((earlier, later) -> later)
-                .orElseGet(() -> tombstones.size() < MOST_TOMBSTONES ? Version.ZERO : olderDrops.apply(checksum).orElse(tombstones.get(0).droppedAt));
+                .orElseGet(() -> tombstones.size() < MOST_TOMBSTONES
+                        ? Version.ZERO
+                        : olderDrops.apply(checksum).orElse(tombstones.get(0).droppedAt));
     }
 
     /** Whether the table's {@link TableIdentity#nameFreedAt} may stand only for tombstones that had been forgotten. */

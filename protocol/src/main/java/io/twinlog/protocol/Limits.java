@@ -30,8 +30,8 @@ public final class Limits {
     /** Arguments, rows found, and values computed or compared by one request, together. */
     public static final int WORKING_BYTES = 64 << 20;
 
-/** Conditions tested by one request, which nothing can interrupt. They must take well under a lock manager's allowed silence. */
-public static final int CONDITIONS_TESTED = 12_000_000;
+    /** Conditions tested by one request, which nothing can interrupt. They must take well under a lock manager's allowed silence. */
+    public static final int CONDITIONS_TESTED = 12_000_000;
 
     public static final int SCHEMA_BYTES = 2 << 20;
     public static final int REASON_LENGTH = 4096;

@@ -54,8 +54,8 @@ public sealed interface Reply {
 
     record Failed(long sequence, long epoch, ErrorCode code, String message) implements Reply {}
 
-/** The call has not been applied, since its results would have passed its {@link Request.ResultLimit}. */
-record Outgrown(long sequence, int resultBytes) implements Reply {}
+    /** The call has not been applied, since its results would have passed its {@link Request.ResultLimit}. */
+    record Outgrown(long sequence, int resultBytes) implements Reply {}
 
     /** Answers a ping. Every connection also gets one, unasked, when the node enters a new epoch. */
     record Pong(long epoch, long diskPosition) implements Reply {}

@@ -70,11 +70,11 @@ public sealed interface Request {
      */
     record SentAt(long nodeMicros) implements Request {}
 
-/**
- * Only nodes send it, from feature level 6. A {@link Command.Run} that follows is undone if its results are larger, and gets
- * {@link Reply.Outgrown}. Zero ends that.
- */
-record ResultLimit(int bytes) implements Request {}
+    /**
+     * Only nodes send it, from feature level 6. A {@link Command.Run} that follows is undone if its results are larger, and gets
+     * {@link Reply.Outgrown}. Zero ends that.
+     */
+    record ResultLimit(int bytes) implements Request {}
 
     /** From version 2. The client is closing and will never ask about a call again, so its record can go at once. */
     record Goodbye() implements Request {}

@@ -66,8 +66,8 @@ public abstract class Call extends Flight {
     /** Whether it has been sent again, so that its answer may be that of an earlier lock manager. */
     boolean resent;
 
-/** Whether a lock manager has said that it has committed on disk. */
-boolean isOnDisk;
+    /** Whether a lock manager has said that it has committed on disk. */
+    boolean isOnDisk;
 
     /** Whether it was last sent only to learn its outcome, since its caller no longer wants it to run. */
     boolean isOnlyAskedAbout;
@@ -79,11 +79,11 @@ boolean isOnDisk;
 
     Reply.@Nullable Failed lastRefusal;
 
-/** Null if its caller takes results of any size. */
-protected @Nullable ResultRoom room;
+    /** Null if its caller takes results of any size. */
+    protected @Nullable ResultRoom room;
 
-/** The size of the results that last outgrew that room. */
-int outgrownBytes;
+    /** The size of the results that last outgrew that room. */
+    int outgrownBytes;
     /**
      * Its place in the queue for the lock manager, where the lowest goes first. It is zero until the call has joined.
      */
@@ -209,13 +209,17 @@ int outgrownBytes;
                 suspicion != null && (firstSent == null || firstSent.session().equals(session))
                         ? suspicion.markIn(session)
                         : null;
-        if (command instanceof Command.Run) { to.limitResults(room == null ? 0 : room.bytes()); }
-to.call(sequence, runBy, epoch, mark != null ? mark : firstSent, commandFor(to));
+        if (command instanceof Command.Run) {
+            to.limitResults(room == null ? 0 : room.bytes());
+        }
+        to.call(sequence, runBy, epoch, mark != null ? mark : firstSent, commandFor(to));
     }
 
-    final boolean hasRoomForResults() { return room == null || room.widenTo(outgrownBytes); }
+    final boolean hasRoomForResults() {
+        return room == null || room.widenTo(outgrownBytes);
+    }
 
-/** Its node may have ended under it. A write by itself is sent again as it was, and so needs no note. */
+    /** Its node may have ended under it. A write by itself is sent again as it was, and so needs no note. */
     final void onLost(long sentAtDiskPosition) {
         suspicion = suspicion == null && !hasEffect && statement != null ? new Suspicion() : suspicion;
         if (suspicion != null) {
@@ -302,7 +306,9 @@ to.call(sequence, runBy, epoch, mark != null ? mark : firstSent, commandFor(to))
 
     /** Ends a call that no node has answered, saying no more of its outcome than is known. */
     void abandon(boolean sent, String why) {
-        if (sent && isOnDisk) { fail(ErrorCode.UNKNOWN_OUTCOME, "it has committed, but " + why); } else if (sent && hasEffect) {
+        if (sent && isOnDisk) {
+            fail(ErrorCode.UNKNOWN_OUTCOME, "it has committed, but " + why);
+        } else if (sent && hasEffect) {
             fail(ErrorCode.UNKNOWN_OUTCOME, "it was sent and may have taken effect, but " + why);
         } else if (lastRefusal != null) {
             failed(lastRefusal);

@@ -18,9 +18,10 @@ public final class ClientCore {
     /** The answer to whatever a closed client leaves undone. No node sends it. */
     public static final Reply.Failed CLOSURE = new Reply.Failed(0, 0, ErrorCode.UNAVAILABLE, CLOSED);
 
-    private static final Reply.Failed NO_ROOM = new Reply.Failed(0, 0, ErrorCode.OVERLOADED, "this node has no room for another large answer");
+    private static final Reply.Failed NO_ROOM =
+            new Reply.Failed(0, 0, ErrorCode.OVERLOADED, "this node has no room for another large answer");
 
-/** Hears of what affects more than one call. */
+    /** Hears of what affects more than one call. */
     public interface Observer {
         /** Reports each change of epoch, but not the first epoch that the client sees. */
         void onNewEpoch(long epoch);
@@ -121,7 +122,10 @@ public final class ClientCore {
         if (closed) {
             call.abandon(false, CLOSED);
             return;
-        } else if (!call.hasRoomForResults()) { retryOrFail(call, NO_ROOM, true); return; }
+        } else if (!call.hasRoomForResults()) {
+            retryOrFail(call, NO_ROOM, true);
+            return;
+        }
         earliestDeadline = Math.min(earliestDeadline, call.deadline);
         wake();
         ticker.ringBy(call.deadline + Timing.TICK_BUSY);
@@ -174,9 +178,11 @@ public final class ClientCore {
         passing |= code == ErrorCode.TIMED_OUT && call.runBy() - timing.recent() > call.margin() + Timing.MS;
         if (code == ErrorCode.OVERLOADED && retryRefusals && call.place > 0) {
             session.slowDown(call);
-        } retryOrFail(call, failed, passing); }
+        }
+        retryOrFail(call, failed, passing);
+    }
 
-private void retryOrFail(Call call, Reply.Failed failed, boolean passing) {
+    private void retryOrFail(Call call, Reply.Failed failed, boolean passing) {
         // A failed part has ended its transaction, which must start again from the top.
         if (passing && (retryRefusals || call.asksLateNames()) && !closed && !(call.command instanceof Command.Part)) {
             call.retryAt = timing.now() + timing.backoff(call.retries++);
@@ -368,9 +374,12 @@ private void retryOrFail(Call call, Reply.Failed failed, boolean passing) {
                 watches.onProgress(connection, progress);
                 wake();
             } else if (reply instanceof Reply.AnswerTables tables) {
-                session.onTables(tables); } else if (reply instanceof Reply.Outgrown outgrown) {
-Call call = connection == locator.manager() ? session.onOutgrown(outgrown) : null;
-if (call != null) { submit(call); }
+                session.onTables(tables);
+            } else if (reply instanceof Reply.Outgrown outgrown) {
+                Call call = connection == locator.manager() ? session.onOutgrown(outgrown) : null;
+                if (call != null) {
+                    submit(call);
+                }
             } else if (reply instanceof Reply.WatchedTable watched) {
                 watches.onTable(watched);
             } else if (reply instanceof Reply.WatchEnded ended) {

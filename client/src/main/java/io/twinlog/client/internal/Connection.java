@@ -69,7 +69,7 @@ final class Connection implements Link.Listener {
     private Schema schema = Schema.EMPTY;
 
     private int resultLimit;
-private int preparedBytes;
+    private int preparedBytes;
     private int preparedSteps;
     private boolean welcomed;
     private boolean founded;
@@ -145,9 +145,14 @@ private int preparedBytes;
     }
 
     /** For the one-shot calls that follow. Zero sets no limit. */
-void limitResults(int bytes) { if (bytes != resultLimit) { resultLimit = bytes; send(new Request.ResultLimit(bytes)); } }
+    void limitResults(int bytes) {
+        if (bytes != resultLimit) {
+            resultLimit = bytes;
+            send(new Request.ResultLimit(bytes));
+        }
+    }
 
-/** A node that has not yet told its time counts from when it takes the call. */
+    /** A node that has not yet told its time counts from when it takes the call. */
     private int stampAndTimeoutMs(long runBy) {
         long now = timing.recent();
         long left = runBy - now;

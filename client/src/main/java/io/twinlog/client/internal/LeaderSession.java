@@ -233,7 +233,11 @@ final class LeaderSession {
     }
 
     void onTables(Reply.AnswerTables answer) {
-        answerTables = answer; Call call = inFlight.get(answer.sequence()); if (call != null && answer.tables().tables().isEmpty()) { call.isOnDisk = true; }
+        answerTables = answer;
+        Call call = inFlight.get(answer.sequence());
+        if (call != null && answer.tables().tables().isEmpty()) {
+            call.isOnDisk = true;
+        }
     }
 
     void holdConfirmations() {
@@ -267,12 +271,19 @@ final class LeaderSession {
     }
 
     /** Returns the call, which has left no record, and is no longer in flight. */
-@Nullable Call onOutgrown(Reply.Outgrown outgrown) {
-Call call = remove(outgrown.sequence());
-if (call != null) { unsent.onRan(call); call.firstSent = null; call.outgrownBytes = outgrown.resultBytes(); sendWhatFits(); }
-return call; }
+    @Nullable
+    Call onOutgrown(Reply.Outgrown outgrown) {
+        Call call = remove(outgrown.sequence());
+        if (call != null) {
+            unsent.onRan(call);
+            call.firstSent = null;
+            call.outgrownBytes = outgrown.resultBytes();
+            sendWhatFits();
+        }
+        return call;
+    }
 
-/** It has no record, so a new number hides nothing. Only its program shows whether it could have committed without one. */
+    /** It has no record, so a new number hides nothing. Only its program shows whether it could have committed without one. */
     private void askAgainWhole(Call call, Connection manager) {
         call.sequence = sequences.getAsLong();
         lastSequence = call.sequence;

@@ -17,7 +17,7 @@ final class TableNames {
         names.put(TableRef.NOTES, "(notes)");
         names.put(TableRef.CHANGE_LOG, "(change log)");
         names.put(TableRef.CATALOG, "(schema)");
-names.put(TableRef.TOMBSTONES, "(dropped names)");
+        names.put(TableRef.TOMBSTONES, "(dropped names)");
         for (Table table : schema.tables()) {
             names.put(TableRef.of(table), table.name());
             for (Index index : table.indexes()) {

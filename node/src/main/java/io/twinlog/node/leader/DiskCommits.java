@@ -1,10 +1,10 @@
 package io.twinlog.node.leader;
 
-import io.twinlog.protocol.Schema;
 import io.twinlog.node.sessions.DiskCommitQueue;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Schema;
 import io.twinlog.transactions.admission.AdmissionQueue;
 import io.twinlog.transactions.execute.MemoryQuota;
 import io.twinlog.transactions.locks.LockOwner;
@@ -243,10 +243,11 @@ final class DiskCommits implements DiskCommitQueue {
      * change to the tables that it has locked comes later in the disk log than its settlement, so the answer still precedes that.
      * Meanwhile the caller is told that the call has committed, since the disks may hang.
      */
-void whenVersionIsFinal(long index, Consumer<Reply> caller, Runnable answer) {
+    void whenVersionIsFinal(long index, Consumer<Reply> caller, Runnable answer) {
         DiskCommand.Commit unsettled = context.disk().outbox().get(index);
         if (unsettled != null && requests.isKeyed(unsettled, context.memory().schema())) {
-            awaitingSettlement.computeIfAbsent(index, _ -> new ArrayList<>(1)).add(answer); caller.accept(new Reply.AnswerTables(unsettled.call().sequence(), Schema.EMPTY));
+            awaitingSettlement.computeIfAbsent(index, _ -> new ArrayList<>(1)).add(answer);
+            caller.accept(new Reply.AnswerTables(unsettled.call().sequence(), Schema.EMPTY));
             settlementWanted = true;
         } else {
             answer.run();
@@ -317,7 +318,8 @@ void whenVersionIsFinal(long index, Consumer<Reply> caller, Runnable answer) {
                 pending.pass.leave();
                 byte[] result = commit.result();
                 outcomeRoom.onPublished(pending.call.clientId(), result.length);
-                sequencer.afterCommit(() -> whenVersionIsFinal(index, pending.caller, () -> answer(pending, position, result)));
+                sequencer.afterCommit(
+                        () -> whenVersionIsFinal(index, pending.caller, () -> answer(pending, position, result)));
             }
             sequencer.proposeIfLarge();
         }

@@ -278,7 +278,7 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
     public void letWorkersIn() {
         memory().setFeatureLevel(logs.featureLevel());
         workerGroup.note(logs.following(), epoch(), disk.applied());
-workerGroup.noteFeatureLevel(logs.featureLevel());
+        workerGroup.noteFeatureLevel(logs.featureLevel());
         if (!safepoint.isStopped()) {
             return;
         }

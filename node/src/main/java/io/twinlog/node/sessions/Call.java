@@ -38,10 +38,10 @@ final class Call {
     long deadlineNanos;
     long sentAtNanos;
 
-/** Its caller has no room for larger results. */
-int mostResultBytes;
+    /** Its caller has no room for larger results. */
+    int mostResultBytes;
 
-/** Whether it was sent before and may have committed then, which only the loop can find out. */
+    /** Whether it was sent before and may have committed then, which only the loop can find out. */
     boolean mayHaveRun;
 
     /** Whether it may run only under the node's one permit for large runs. */
@@ -110,7 +110,8 @@ int mostResultBytes;
 
     void read(Session owner, Inbox.@Nullable Frame from, ByteSource in, long sentAtNanos) {
         encoded.read(in);
-        session = owner; mostResultBytes = Integer.MAX_VALUE;
+        session = owner;
+        mostResultBytes = Integer.MAX_VALUE;
         frame = from == null ? null : from.retain();
         this.sentAtNanos = sentAtNanos;
         deadlineNanos = sentAtNanos + TimeUnit.MILLISECONDS.toNanos(encoded.timeoutMs());

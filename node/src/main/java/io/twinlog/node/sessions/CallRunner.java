@@ -378,7 +378,11 @@ final class CallRunner {
     }
 
     private boolean commit(Call call, CallFrame frame, ExecutionContext tools, Workspace workspace) {
-if (result.size() > call.mostResultBytes) { workspace.discard(); call.session.intake.onOutgrown(call, result.size()); return true; }
+        if (result.size() > call.mostResultBytes) {
+            workspace.discard();
+            call.session.intake.onOutgrown(call, result.size());
+            return true;
+        }
         boolean onDisk = workspace instanceof LockingWorkspace locking && call.commits() && locking.commitsOnDisk();
         // A disk commit's result is counted with the commit.
         if (result.size() > allowance && !onDisk && !worker.parked.mayAnswer(call, result.size())) {

@@ -85,9 +85,9 @@ final class Intake {
     private long arrivedNanos = Long.MAX_VALUE;
 
     /** For the next one-shot calls, or zero. */
-private int resultLimit;
+    private int resultLimit;
 
-private boolean stalled;
+    private boolean stalled;
 
     /** Its place in the line for large runs, while a large program is next to be prepared. */
     private AdmissionQueue.@Nullable Pass preparing;
@@ -258,7 +258,9 @@ private boolean stalled;
         }
         Request request = RequestDecoder.read(in);
         if (request instanceof Request.SentAt sent) {
-            sentAtNanos = TimeUnit.MICROSECONDS.toNanos(sent.nodeMicros()); } else if (request instanceof Request.ResultLimit limit) { resultLimit = limit.bytes();
+            sentAtNanos = TimeUnit.MICROSECONDS.toNanos(sent.nodeMicros());
+        } else if (request instanceof Request.ResultLimit limit) {
+            resultLimit = limit.bytes();
         } else if (request instanceof Request.Attach || request instanceof Request.Unwatch) {
             session.link().hand(request);
         }
@@ -294,8 +296,10 @@ private boolean stalled;
                     && (sequence <= binding.highestRecorded()
                             || !firstSent.session().equals(boundRecord));
         }
-        if (resultLimit > 0 && encoded.isRun()) { call.mostResultBytes = resultLimit; }
-call.large = encoded.bytes() > Call.SMALL_BYTES;
+        if (resultLimit > 0 && encoded.isRun()) {
+            call.mostResultBytes = resultLimit;
+        }
+        call.large = encoded.bytes() > Call.SMALL_BYTES;
         if (encoded.hasProgram() && encoded.preparedId() >= 0) {
             SessionPrograms.Slot slot = programs.get(encoded.preparedId());
             call.prepared = slot;
@@ -519,11 +523,14 @@ call.large = encoded.bytes() > Call.SMALL_BYTES;
     }
 
     /** For a run that was undone, since its caller must first make room for its results. */
-void onOutgrown(Call call, int resultBytes) {
-if (!call.isOrphan()) { session.outbox.send(new Reply.Outgrown(call.encoded.sequence(), resultBytes)); }
-worker.recycle(call); }
+    void onOutgrown(Call call, int resultBytes) {
+        if (!call.isOrphan()) {
+            session.outbox.send(new Reply.Outgrown(call.encoded.sequence(), resultBytes));
+        }
+        worker.recycle(call);
+    }
 
-/** Takes back a call that did not run. It will be the next. */
+    /** Takes back a call that did not run. It will be the next. */
     void putBack(Call call) {
         if (session.isClosed()) {
             worker.recycle(call);

@@ -34,7 +34,7 @@ public final class WorkerGroup {
 
     private volatile TableView view = new TableView.Unfit();
     private volatile boolean following;
-private volatile int featureLevel;
+    private volatile int featureLevel;
     private volatile Reply.Pong pong = new Reply.Pong(0, 0);
     private volatile Schema schema = Schema.EMPTY;
     private volatile long suspectBefore;
@@ -104,11 +104,17 @@ private volatile int featureLevel;
         return firstSent != null && firstSent.diskPosition() < suspectBefore;
     }
 
-    public int featureLevel() { return featureLevel; }
+    public int featureLevel() {
+        return featureLevel;
+    }
 
-public void noteFeatureLevel(int level) { if (featureLevel != level) { featureLevel = level; } }
+    public void noteFeatureLevel(int level) {
+        if (featureLevel != level) {
+            featureLevel = level;
+        }
+    }
 
-/** The answer to a ping. */
+    /** The answer to a ping. */
     public Reply.Pong pong() {
         return pong;
     }

@@ -37,7 +37,7 @@ public final class ReplyCodec {
     private static final int WATCH_PROGRESS = 18;
     private static final int CREDIT = 19;
     private static final int CLIENT_COUNT = 20;
-private static final int OUTGROWN = 21;
+    private static final int OUTGROWN = 21;
     private static final int WELCOME_WITH_ADDRESS = 24;
     /** Stands before a change that has a time, in place of its position. No change has this one. */
     private static final long TIMED_CHANGE = 0;
@@ -68,7 +68,9 @@ private static final int OUTGROWN = 21;
         } else if (reply instanceof Reply.Credit credit) {
             out.writeByte(CREDIT).writeVarLong(credit.calls());
         } else if (reply instanceof Reply.ClientCount count) {
-            out.writeByte(CLIENT_COUNT).writeVarLong(count.clients()); } else if (reply instanceof Reply.Outgrown outgrown) { out.writeByte(OUTGROWN).writeVarLong(outgrown.sequence()).writeVarLong(outgrown.resultBytes());
+            out.writeByte(CLIENT_COUNT).writeVarLong(count.clients());
+        } else if (reply instanceof Reply.Outgrown outgrown) {
+            out.writeByte(OUTGROWN).writeVarLong(outgrown.sequence()).writeVarLong(outgrown.resultBytes());
         } else if (reply instanceof Reply.Welcome welcome) {
             out.writeByte(welcome.address().isEmpty() ? WELCOME : WELCOME_WITH_ADDRESS);
             out.writeVarLong(welcome.version()).writeLong(welcome.clusterId());
@@ -123,7 +125,7 @@ private static final int OUTGROWN = 21;
             case CLOCK -> new Reply.Clock(in.readVarLong());
             case CREDIT -> new Reply.Credit(in.readVarLong());
             case OUTGROWN -> new Reply.Outgrown(in.readVarLong(), in.readVarInt());
-case CLIENT_COUNT -> new Reply.ClientCount(in.readVarInt());
+            case CLIENT_COUNT -> new Reply.ClientCount(in.readVarInt());
             case WELCOME, WELCOME_WITH_ADDRESS ->
                 new Reply.Welcome(
                         in.readVarInt(),

@@ -60,7 +60,7 @@ public final class RequestDecoder {
             case Tags.UNWATCH -> new Request.Unwatch(in.readVarLong());
             case Tags.SENT_AT -> new Request.SentAt(in.readVarLong());
             case Tags.RESULT_LIMIT -> new Request.ResultLimit(in.readVarInt());
-case Tags.GOODBYE -> new Request.Goodbye();
+            case Tags.GOODBYE -> new Request.Goodbye();
             default -> throw new MalformedException("no request has the tag " + tag);
         };
     }

@@ -37,7 +37,9 @@ public final class RequestEncoder {
         } else if (request instanceof Request.Unwatch unwatch) {
             out.writeByte(Tags.UNWATCH).writeVarLong(unwatch.sequence());
         } else if (request instanceof Request.SentAt sent) {
-            out.writeByte(Tags.SENT_AT).writeVarLong(sent.nodeMicros()); } else if (request instanceof Request.ResultLimit limit) { out.writeByte(Tags.RESULT_LIMIT).writeVarLong(limit.bytes());
+            out.writeByte(Tags.SENT_AT).writeVarLong(sent.nodeMicros());
+        } else if (request instanceof Request.ResultLimit limit) {
+            out.writeByte(Tags.RESULT_LIMIT).writeVarLong(limit.bytes());
         } else {
             out.writeByte(request instanceof Request.Goodbye ? Tags.GOODBYE : Tags.PING);
         }

@@ -11,7 +11,7 @@ final class Tags {
     static final int UNWATCH = 7;
     static final int SENT_AT = 8;
     static final int GOODBYE = 9;
-static final int RESULT_LIMIT = 10;
+    static final int RESULT_LIMIT = 10;
 
     static final int RUN = 1;
     static final int PART = 2;

@@ -52,7 +52,13 @@ final class RandomMessages {
             case 3 ->
                 new Request.Confirm(
                         number(), random.longs(random.nextInt(4), 0, 1L << 50).toArray());
-            case 4 -> one(new Request[] {new Request.Ping(), new Request.Goodbye(), new Request.SentAt(number()), new Request.ResultLimit((int) (number() & Integer.MAX_VALUE))});
+            case 4 ->
+                one(new Request[] {
+                    new Request.Ping(),
+                    new Request.Goodbye(),
+                    new Request.SentAt(number()),
+                    new Request.ResultLimit((int) (number() & Integer.MAX_VALUE))
+                });
             case 5 -> new Request.Unwatch(number());
             default ->
                 new Request.Call(
@@ -117,7 +123,8 @@ final class RandomMessages {
                     new Reply.Pong(number(), number()),
                     new Reply.Clock(number()),
                     new Reply.ClientCount(count()),
-                    new Reply.Credit(number()), new Reply.Outgrown(number(), (int) (number() & Integer.MAX_VALUE)),
+                    new Reply.Credit(number()),
+                    new Reply.Outgrown(number(), (int) (number() & Integer.MAX_VALUE)),
                     new Reply.WatchProgress(version(), some(this::number)),
                     new Reply.SharedChanges(some(this::number), count(), bytes(), version()),
                     new Reply.Unprepared(count()),

@@ -1,6 +1,5 @@
 package io.twinlog.server.http;
 
-import io.netty.util.ReferenceCountUtil;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -17,6 +16,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.server.json.WatchLines;
@@ -67,23 +67,29 @@ final class AnswerWriter {
     }
 
     /** What an answer that holds so much takes while it is written in pieces. */
-static long bytesOfLong(long heldBytes) { return heldBytes + BodyChunks.BYTES + WRITER_BYTES; }
+    static long bytesOfLong(long heldBytes) {
+        return heldBytes + BodyChunks.BYTES + WRITER_BYTES;
+    }
 
-/** Whether there is no room to write this answer now. */
-boolean shouldWait(HttpAnswer.Whole answer) {
-if (hasRoom(answer, bytesOfLong(answer.heldBytes()))) { return false; }
-ByteBuf content = BodyChunks.ifShort(answer.body(), channel.alloc());
-boolean fits = content != null && hasRoom(answer, content.readableBytes());
-ReferenceCountUtil.release(content);
-return !fits; }
-
-/**
- * @param tookRoom whether an {@link AnswerRoom} has been taken for it, so that it must not be refused
- * @param next runs on the connection's thread once the answer has left, unless the connection is then closed
- */
-void send(HttpRequest request, HttpAnswer.Whole answer, boolean tookRoom, boolean keepAlive, Runnable next) {
+    /** Whether there is no room to write this answer now. */
+    boolean shouldWait(HttpAnswer.Whole answer) {
+        if (hasRoom(answer, bytesOfLong(answer.heldBytes()))) {
+            return false;
+        }
         ByteBuf content = BodyChunks.ifShort(answer.body(), channel.alloc());
-        long bytes = content != null ? content.readableBytes() : bytesOfLong(answer.heldBytes()); if (!tookRoom && !hasRoom(answer, bytes) && !takeRoomBeside(bytes)) {
+        boolean fits = content != null && hasRoom(answer, content.readableBytes());
+        ReferenceCountUtil.release(content);
+        return !fits;
+    }
+
+    /**
+     * @param tookRoom whether an {@link AnswerRoom} has been taken for it, so that it must not be refused
+     * @param next runs on the connection's thread once the answer has left, unless the connection is then closed
+     */
+    void send(HttpRequest request, HttpAnswer.Whole answer, boolean tookRoom, boolean keepAlive, Runnable next) {
+        ByteBuf content = BodyChunks.ifShort(answer.body(), channel.alloc());
+        long bytes = content != null ? content.readableBytes() : bytesOfLong(answer.heldBytes());
+        if (!tookRoom && !hasRoom(answer, bytes) && !takeRoomBeside(bytes)) {
             if (content != null) {
                 content.release();
             }

@@ -17,7 +17,7 @@ final class Caller {
     private final BooleanSupplier waits;
     private Gateways.@Nullable Gateway gateway;
     private @Nullable AnswerRoom room;
-private boolean keyed;
+    private boolean keyed;
 
     Caller(Gateways gateways, HttpRequest head, long arrivedNanos, BooleanSupplier waits) {
         this.gateways = gateways;
@@ -66,15 +66,25 @@ private boolean keyed;
     }
 
     /** The same for a transaction that may write, and so must have room for its answer first. */
-Twinlog untimedWriter() { room = gateways.newAnswerRoom(); return room == null ? untimedClient() : untimedClient().within(room); }
+    Twinlog untimedWriter() {
+        room = gateways.newAnswerRoom();
+        return room == null ? untimedClient() : untimedClient().within(room);
+    }
 
-/** Null unless a write has taken room for its answer. */
-@Nullable AnswerRoom room() { return room != null && room.isTaken() ? room : null; }
+    /** Null unless a write has taken room for its answer. */
+    @Nullable
+    AnswerRoom room() {
+        return room != null && room.isTaken() ? room : null;
+    }
 
-/** The answer now counts by itself. */
-void releaseRoom() { if (room != null) { room.release(); } }
+    /** The answer now counts by itself. */
+    void releaseRoom() {
+        if (room != null) {
+            room.release();
+        }
+    }
 
-/** The request has ended. */
+    /** The request has ended. */
     void leave() {
         if (gateway != null) {
             gateway.leave();

@@ -78,7 +78,12 @@ final class DataRoutes {
     private CompletableFuture<HttpAnswer> transact(HttpCall call) {
         Caller caller = call.caller();
         return new JsonTransactions(
-                        caller.untimedClient(), caller.untimedWriter(), templates, call.content().parser(), caller.deadline(), call.keyed())
+                        caller.untimedClient(),
+                        caller.untimedWriter(),
+                        templates,
+                        call.content().parser(),
+                        caller.deadline(),
+                        call.keyed())
                 .run(call.content().body())
                 .thenApply(HttpAnswer::of);
     }

@@ -1,12 +1,11 @@
 package io.twinlog.server.http;
 
-import org.jspecify.annotations.Nullable;
-import io.twinlog.ports.FeatureLevel;
 import io.netty.channel.EventLoop;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.internal.Holdings;
 import io.twinlog.ports.Access;
 import io.twinlog.ports.Authenticator;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.HashSet;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Java clients of one HTTP thread, one for each credential in use. Requests reach the cluster with their caller's
@@ -66,9 +66,14 @@ final class Gateways {
     }
 
     /** Null below feature level 6, where the lock manager may not know how to keep to it. */
-@Nullable AnswerRoom newAnswerRoom() { return node.workerGroup().featureLevel() >= FeatureLevel.RELEASE_0_7 ? new AnswerRoom(node.workerGroup().budget.http().results()) : null; }
+    @Nullable
+    AnswerRoom newAnswerRoom() {
+        return node.workerGroup().featureLevel() >= FeatureLevel.RELEASE_0_7
+                ? new AnswerRoom(node.workerGroup().budget.http().results())
+                : null;
+    }
 
-Authenticator authenticator() {
+    Authenticator authenticator() {
         return node.authenticator();
     }
 

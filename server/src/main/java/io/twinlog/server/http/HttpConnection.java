@@ -1,6 +1,5 @@
 package io.twinlog.server.http;
 
-import java.util.concurrent.TimeUnit;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -12,6 +11,7 @@ import io.twinlog.server.http.RequestCollector.Complete;
 import io.twinlog.server.http.RequestCollector.Refused;
 import io.twinlog.transactions.admission.Allowance;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
-private static final long RETRY_MILLIS = 100;
+    private static final long RETRY_MILLIS = 100;
 
     private enum Stage {
         READING,
@@ -85,11 +85,19 @@ private static final long RETRY_MILLIS = 100;
 
     private void finish(HttpRequest head, HttpAnswer answer, Caller caller) {
         AnswerRoom room = caller.room();
-if (room != null && !room.coversWriting() && channel.isActive() && answer instanceof HttpAnswer.Whole whole && parts.writer.shouldWait(whole)) {
-// The request keeps its own room meanwhile, which holds further ones back.
-var _ = channel.eventLoop().schedule(() -> finish(head, answer, caller), RETRY_MILLIS, TimeUnit.MILLISECONDS);
-return; }
-parts.room.release(); answer(head, answer, true, room != null, caller::leave); caller.releaseRoom();
+        if (room != null
+                && !room.coversWriting()
+                && channel.isActive()
+                && answer instanceof HttpAnswer.Whole whole
+                && parts.writer.shouldWait(whole)) {
+            // The request keeps its own room meanwhile, which holds further ones back.
+            var _ = channel.eventLoop()
+                    .schedule(() -> finish(head, answer, caller), RETRY_MILLIS, TimeUnit.MILLISECONDS);
+            return;
+        }
+        parts.room.release();
+        answer(head, answer, true, room != null, caller::leave);
+        caller.releaseRoom();
         if (stage == Stage.WATCHING || !channel.isActive()) {
             onAnswered();
         }

@@ -1,6 +1,5 @@
 package io.twinlog.server.json;
 
-import io.twinlog.protocol.Limits;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.KeyedCall;
 import io.twinlog.client.Prepared;
@@ -9,6 +8,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StepResult;
 import java.time.Duration;
@@ -60,7 +60,7 @@ public final class JsonTransactions {
 
     private final Twinlog client;
     private final Twinlog writer;
-private final Templates templates;
+    private final Templates templates;
     private final Executor parser;
     private final @Nullable Deadline deadline;
     private final @Nullable Function<Twinlog, KeyedCall> keyed;
@@ -71,25 +71,30 @@ private final Templates templates;
     }
 
     /**
- * @param writer the client's view for transactions that may write
- * @param keyed unless it is null, a write runs at most once for the key that this gives it
- */
-public JsonTransactions(Twinlog client, Twinlog writer,
+     * @param writer the client's view for transactions that may write
+     * @param keyed unless it is null, a write runs at most once for the key that this gives it
+     */
+    public JsonTransactions(
+            Twinlog client,
+            Twinlog writer,
             Templates templates,
             Executor parser,
             @Nullable Deadline deadline,
             @Nullable Function<Twinlog, KeyedCall> keyed) {
         this.keyed = keyed;
-        this.client = client; this.writer = writer;
+        this.client = client;
+        this.writer = writer;
         this.templates = templates;
         this.parser = parser;
         this.deadline = deadline;
     }
 
     /** The most that {@link Answered#heldBytes} can be for results of this size, without their outline. */
-public static long mostHeldBytes(int resultBytes) { return 2L * resultBytes + (long) ROW_BYTES * Math.min(Limits.READ_ROWS, resultBytes / 4); }
+    public static long mostHeldBytes(int resultBytes) {
+        return 2L * resultBytes + (long) ROW_BYTES * Math.min(Limits.READ_ROWS, resultBytes / 4);
+    }
 
-/** Fails, at once or later, with a {@link Failure} or a {@link TwinlogException}. */
+    /** Fails, at once or later, with a {@link Failure} or a {@link TwinlogException}. */
     public CompletableFuture<Answered> run(byte[] json) {
         // Each attempt parses again, because the text is many times smaller to keep than its tree.
         return new Attempt(json, () -> Json.parse(json), 0).start();

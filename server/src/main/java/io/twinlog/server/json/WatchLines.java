@@ -1,7 +1,7 @@
 package io.twinlog.server.json;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.twinlog.client.Row;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
@@ -82,9 +82,13 @@ public final class WatchLines implements AutoCloseable {
                     .versionAsync()
                     // The watch itself refuses a version in the future.
                     .thenCompose(latest -> client.tables().asOfAsync(table, Collections.min(List.of(after, latest))))
-                    .thenCompose(
-                            then -> { Input named = now.find(table).filter(_ -> then.isEmpty()).map(today -> underTodaysName(prefix, today)).orElse(prefix);
-return start(client, table, readPrefix(named, table, then, now), after, then.isEmpty()); });
+                    .thenCompose(then -> {
+                        Input named = now.find(table)
+                                .filter(_ -> then.isEmpty())
+                                .map(today -> underTodaysName(prefix, today))
+                                .orElse(prefix);
+                        return start(client, table, readPrefix(named, table, then, now), after, then.isEmpty());
+                    });
         });
     }
 
@@ -112,12 +116,23 @@ return start(client, table, readPrefix(named, table, then, now), after, then.isE
     private static List<Value> readPrefix(Input prefix, String table, Optional<Table> then, Schema now) {
         try {
             return ValueJson.readKeyPrefix(prefix, then.orElseGet(() -> now.table(table)));
-        } catch (Failure misfit) { return ValueJson.readKeyPrefix(prefix, now.find(table).orElseThrow(() -> misfit)); } }
+        } catch (Failure misfit) {
+            return ValueJson.readKeyPrefix(prefix, now.find(table).orElseThrow(() -> misfit));
+        }
+    }
 
-/** For names that the nodes have forgotten. A prefix of one column can only mean the first, whatever that was called. */
-private static Input underTodaysName(Input prefix, Table table) {
-if (!prefix.node().isObject() || prefix.node().size() != 1 || table.definition().columns().stream().anyMatch(column -> prefix.node().has(column.name()))) { return prefix; }
-return Input.root(JsonNodeFactory.instance.objectNode().set(table.columnAt(0).name(), prefix.node().elements().next())); }
+    /** For names that the nodes have forgotten. A prefix of one column can only mean the first, whatever that was called. */
+    private static Input underTodaysName(Input prefix, Table table) {
+        if (!prefix.node().isObject()
+                || prefix.node().size() != 1
+                || table.definition().columns().stream()
+                        .anyMatch(column -> prefix.node().has(column.name()))) {
+            return prefix;
+        }
+        return Input.root(JsonNodeFactory.instance
+                .objectNode()
+                .set(table.columnAt(0).name(), prefix.node().elements().next()));
+    }
 
     /** For a reader that has no other node to turn to. While the cluster is out of reach there are no lines at all. */
     public WatchLines waitingOutOutages() {

@@ -8,7 +8,6 @@ import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.admission.MemoryPool;
 import io.twinlog.transactions.admission.Permit;
@@ -45,14 +44,14 @@ class AnswerWriterTest {
 
     @Test
     void theAnswerToAWriteWaitsWhileSlowReadersHoldAllTheRoom() {
-AnswerWriter writer = new AnswerWriter(new EmbeddedChannel(), pool, _ -> answer(503, "", null));
-slowReaders.add(2L * POOL_BYTES);
-assertThat(writer.shouldWait(answer(200, RESULTS, new Version(1, 7)))).isTrue();
-assertThat(writer.shouldWait(answer(200, "short", new Version(1, 7)))).isFalse();
+        AnswerWriter writer = new AnswerWriter(new EmbeddedChannel(), pool, _ -> answer(503, "", null));
+        slowReaders.add(2L * POOL_BYTES);
+        assertThat(writer.shouldWait(answer(200, RESULTS, new Version(1, 7)))).isTrue();
+        assertThat(writer.shouldWait(answer(200, "short", new Version(1, 7)))).isFalse();
 
-slowReaders.add(-POOL_BYTES);
-assertThat(writer.shouldWait(answer(200, RESULTS, new Version(1, 7)))).isFalse();
-}
+        slowReaders.add(-POOL_BYTES);
+        assertThat(writer.shouldWait(answer(200, RESULTS, new Version(1, 7)))).isFalse();
+    }
 
     /** Answers a request on a new connection. */
     private EmbeddedChannel send(String text) {
@@ -60,7 +59,8 @@ assertThat(writer.shouldWait(answer(200, RESULTS, new Version(1, 7)))).isFalse()
         new AnswerWriter(channel, pool, failure -> answer(failure.code().httpStatus(), failure.toString(), null))
                 .send(
                         new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/tx"),
-                        answer(200, text, null), false,
+                        answer(200, text, null),
+                        false,
                         true,
                         () -> {});
         return channel;

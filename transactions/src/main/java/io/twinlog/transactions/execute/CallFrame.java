@@ -60,7 +60,7 @@ public final class CallFrame implements Operation {
     private int argumentBytes;
     private Access caller = Access.OPEN;
     private long examinedBytes;
-private int terms;
+    private int terms;
     private long compiledBytes;
     private long allowance;
 
@@ -126,7 +126,8 @@ private int terms;
         forgetRows(loaded.steps());
         memory.truncate(shared.argumentsEnd);
         // The other calls' arguments do not count.
-        examinedBytes = argumentBytes - (long) shared.argumentsEnd; terms = 0;
+        examinedBytes = argumentBytes - (long) shared.argumentsEnd;
+        terms = 0;
         allowance = Math.min(newAllowance, Limits.WORKING_BYTES);
     }
 
@@ -319,13 +320,20 @@ private int terms;
     }
 
     /** A filter is tested for each row. Its terms have a limit of their own, but count as numbers towards the allowance. */
-void countTerm() { terms++; examine(Long.BYTES); }
+    void countTerm() {
+        terms++;
+        examine(Long.BYTES);
+    }
 
-/** Counts work that leaves nothing in memory, since a small program can ask for any amount of it. */
+    /** Counts work that leaves nothing in memory, since a small program can ask for any amount of it. */
     void examine(int bytes) {
         examinedBytes += bytes;
         if (workingBytes() > allowance) {
-            Failure.checkLimit(terms, Limits.CONDITIONS_TESTED, "conditions tested by a request"); Failure.checkLimit(workingBytes() - (long) Long.BYTES * terms, Limits.WORKING_BYTES, "bytes of arguments, rows, and values computed or compared");
+            Failure.checkLimit(terms, Limits.CONDITIONS_TESTED, "conditions tested by a request");
+            Failure.checkLimit(
+                    workingBytes() - (long) Long.BYTES * terms,
+                    Limits.WORKING_BYTES,
+                    "bytes of arguments, rows, and values computed or compared");
             if (runningIn == null) {
                 throw Suspended.TOO_LARGE;
             }

@@ -7,7 +7,6 @@ import java.util.Arrays;
 
 /** A compiled {@link Condition}. */
 sealed interface CompiledCondition {
-    
 
     record Found(int step) implements CompiledCondition {}
 

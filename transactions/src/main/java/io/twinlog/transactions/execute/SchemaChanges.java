@@ -190,8 +190,13 @@ public final class SchemaChanges {
                 table == null ? List.of() : List.of(table.shared()));
         if (workspace.state.hasReached(FeatureLevel.RELEASE_0_6)) {
             boolean creates = table != null && (table.id() == schema.nextId() || dropped != null);
-            edit = edit.with(schema.identities().ofEditCreating(creates ? edit.tables() : List.of(), name -> OldTombstones.lastDrop(workspace, name))); }
-if (!edit.droppedIds().isEmpty()) { OldTombstones.makeRoom(workspace); }
+            edit = edit.with(schema.identities()
+                    .ofEditCreating(
+                            creates ? edit.tables() : List.of(), name -> OldTombstones.lastDrop(workspace, name)));
+        }
+        if (!edit.droppedIds().isEmpty()) {
+            OldTombstones.makeRoom(workspace);
+        }
         checkRoom(schema, edit.applyTo(schema));
         locking.changeSchema(new SchemaChange.Edit(edit, dropped == null ? "" : dropped.name()));
     }

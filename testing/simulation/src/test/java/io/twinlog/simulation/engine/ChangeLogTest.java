@@ -1,6 +1,5 @@
 package io.twinlog.simulation.engine;
 
-import io.twinlog.node.NodeSettings;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
@@ -11,6 +10,7 @@ import io.twinlog.client.Row;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
+import io.twinlog.node.NodeSettings;
 import io.twinlog.node.leader.ChangeRetention;
 import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.ports.FeatureLevel;
@@ -670,32 +670,40 @@ class ChangeLogTest extends EngineScenario {
     }
 
     @Test
-    void norDoTheyFeignOneOnceTheLogHasLostThem() { Version start = write("before", DISK);
-Version dropped = await(db.tables().dropAsync(MEMORY));
-makeAndDrop(257, 0); create(counters(diskTable(OTHER)));
-reset();
-create(counters(TableBuilder.memoryTable(MEMORY)));
-create(counters(TableBuilder.memoryTable("fresh")));
-cluster.runFor(2 * KEPT_SECONDS * SECOND); reset();
+    void norDoTheyFeignOneOnceTheLogHasLostThem() {
+        Version start = write("before", DISK);
+        Version dropped = await(db.tables().dropAsync(MEMORY));
+        makeAndDrop(257, 0);
+        create(counters(diskTable(OTHER)));
+        reset();
+        create(counters(TableBuilder.memoryTable(MEMORY)));
+        create(counters(TableBuilder.memoryTable("fresh")));
+        cluster.runFor(2 * KEPT_SECONDS * SECOND);
+        reset();
 
-assertThat(watch(db, start, OTHER).words()).containsExactly("Gap", "Reset");
-assertThat(watch(db, start, "fresh").words()).containsExactly("Reset");
-assertThat(watch(db, dropped, MEMORY).words()).containsExactly("Reset");
-assertThat(watch(db, start, MEMORY).words()).containsExactly("Gap", "Ended"); }
+        assertThat(watch(db, start, OTHER).words()).containsExactly("Gap", "Reset");
+        assertThat(watch(db, start, "fresh").words()).containsExactly("Reset");
+        assertThat(watch(db, dropped, MEMORY).words()).containsExactly("Reset");
+        assertThat(watch(db, start, MEMORY).words()).containsExactly("Gap", "Ended");
+    }
 
-@Test void aDropThatLevel5ForgotIsNotHidden() {
-restartWith(3, FeatureLevel.RELEASE_0_6);
-Version start = write("before", DISK);
-await(db.tables().dropAsync(MEMORY));
-makeAndDrop(257, 0);
-cluster.nodes().forEach(node -> node.setSettings(new NodeSettings(node.settings().cluster().withHighestLevel(FeatureLevel.HIGHEST), settings())));
-reset();
-cluster.runFor(10 * SECOND);
-Version upgraded = write("later", DISK);
-makeAndDrop(257, 0);
-create(counters(TableBuilder.memoryTable(MEMORY)));
-reset();
+    @Test
+    void aDropThatLevel5ForgotIsNotHidden() {
+        restartWith(3, FeatureLevel.RELEASE_0_6);
+        Version start = write("before", DISK);
+        await(db.tables().dropAsync(MEMORY));
+        makeAndDrop(257, 0);
+        cluster.nodes()
+                .forEach(node -> node.setSettings(new NodeSettings(
+                        node.settings().cluster().withHighestLevel(FeatureLevel.HIGHEST), settings())));
+        reset();
+        cluster.runFor(10 * SECOND);
+        Version upgraded = write("later", DISK);
+        makeAndDrop(257, 0);
+        create(counters(TableBuilder.memoryTable(MEMORY)));
+        reset();
 
-assertThat(watch(db, start, MEMORY).words()).containsExactly("Gap", "Ended");
-assertThat(watch(db, upgraded, MEMORY).words()).containsExactly("Reset"); }
+        assertThat(watch(db, start, MEMORY).words()).containsExactly("Gap", "Ended");
+        assertThat(watch(db, upgraded, MEMORY).words()).containsExactly("Reset");
+    }
 }

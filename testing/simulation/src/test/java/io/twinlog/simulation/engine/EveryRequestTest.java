@@ -100,7 +100,12 @@ class EveryRequestTest extends EngineScenario {
                         Long.MAX_VALUE,
                         LongStream.range(0, Limits.CALLS_IN_FLIGHT).toArray()),
                 20);
-        Stream.of(new Request.Ping(), new Request.Unwatch(1), new Request.SentAt(1), new Request.ResultLimit(1), new Request.Goodbye())
+        Stream.of(
+                        new Request.Ping(),
+                        new Request.Unwatch(1),
+                        new Request.SentAt(1),
+                        new Request.ResultLimit(1),
+                        new Request.Goodbye())
                 .forEach(request -> flood(request, FLOOD));
         add(Request.Attach.class, _ -> many(FLOOD, number -> new Request.Attach(-1 - number, 1)))
                 .gets(NO_ANSWER);
@@ -247,6 +252,8 @@ class EveryRequestTest extends EngineScenario {
     }
 
     private void filter(Class<?> kind, Condition where) {
+        boolean computes = List.<Class<?>>of(Expression.CountOf.class, Expression.Context.class, Expression.Sum.class)
+                .contains(kind);
         Step count = new Step.Count(scan(MEMORY, Step.Count.ALL, where));
         add(
                         kind,
@@ -256,7 +263,7 @@ class EveryRequestTest extends EngineScenario {
                                         scan(MEMORY, 1, null),
                                         count)),
                                 1))
-                .gets("conditions tested");
+                .gets(computes ? "values computed or compared" : "conditions tested");
     }
 
     private static Stream<Class<?>> kindsOf(Class<?> type) {

@@ -1,6 +1,5 @@
 package io.twinlog.simulation.engine;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.TableBuilder.memoryTable;
@@ -9,6 +8,7 @@ import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
@@ -558,7 +558,6 @@ class KeyedCallTest extends EngineScenario {
     }
 
     @Test
-    
     void aDiskRequestThatIsPublishedButNotSettledSaysThatItHasCommitted() {
         await(claim(db, DISK, 1));
         await(db.watchAsync(DISK, List.of(), null, _ -> hangFlushes(FOR_EVER)));
@@ -566,21 +565,21 @@ class KeyedCallTest extends EngineScenario {
         assertFails(claim(db.withTimeout(Duration.ofSeconds(1)), DISK, 2), ErrorCode.UNKNOWN_OUTCOME, "committed");
     }
 
+    @Test
+    @KnownBug(journal = "an-unnoted-version-leaves-the-history", failsWith = "its version cannot be found")
+    void aRepeatIsAnsweredThoughItsFirstCallerDiedLongBefore() {
+        await(claim(db, MEMORY, 1));
+        cluster.runFor(SECOND);
+        stallReplies(FOR_EVER);
+        var _ = claim(db, MEMORY, 2);
+        cluster.runFor(20 * MILLISECOND);
+        process().task().pause();
+        db = cluster.connect();
+        for (int write = 0; write < 100; write++) {
+            run(steps -> steps.put(MEMORY, id("large").and("data", new byte[1 << 20]))
+                    .quiet());
+        }
 
-@Test
-@KnownBug(journal = "an-unnoted-version-leaves-the-history", failsWith = "its version cannot be found")
-void aRepeatIsAnsweredThoughItsFirstCallerDiedLongBefore() {
-await(claim(db, MEMORY, 1));
-cluster.runFor(SECOND);
-stallReplies(FOR_EVER);
-var _ = claim(db, MEMORY, 2);
-cluster.runFor(20 * MILLISECOND);
-process().task().pause();
-db = cluster.connect();
-for (int write = 0; write < 100; write++) {
-run(steps -> steps.put(MEMORY, id("large").and("data", new byte[1 << 20])).quiet());
-}
-
-assertThatCode(() -> await(claim(db, MEMORY, 2))).doesNotThrowAnyException();
-}
+        assertThatCode(() -> await(claim(db, MEMORY, 2))).doesNotThrowAnyException();
+    }
 }
