@@ -1,11 +1,13 @@
-# A node that missed a removal makes the cluster wait for that seat
+# A node that missed a removal made the cluster wait for that seat
 
-**Open.** Found by a review.
+**Found by** a review, and seed 474162000026179.
 
-**How it shows.** A process starts with the old list of seats, and catches up only after one was removed. When a majority later restarts, the cluster waits for the removed seat. Seed 474162000026179 met it. The status names the seat, and `seats lost` or a restart with the right list ends the wait.
+**How it showed.** A process started with the old list of seats, and caught up only after one was removed. When a majority later restarted, the cluster waited for the removed seat.
 
-**Cause.** The process cannot tell an outdated list from one that names a seat which was added again, unknown to disks that have gone back. [Seeing the seat leave](a-running-node-lists-a-seat-that-it-saw-leave.md) is its only evidence.
+**Cause.** The process took its list for outdated only if it had [seen the seat leave](a-running-node-lists-a-seat-that-it-saw-leave.md).
 
-**Options.** Ignoring every listed seat once the node has caught up would let restored founders pass over seats that were added later. Nothing has been built.
+**Fix.** Once it is a current voter, it also passes over the seats that [its tables know to have left](a-restart-forgets-former-seats.md). Its list is older than that moment, so it cannot mean that they were added later. Until then the list may be the only sign of restored founders, and [the wait is intended](restored-founders-pass-over-known-names.md).
 
-**Test.** `RestartedDisksTest.norDoesOneThatStartedWithTheOldListAndMissedTheRemoval`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `RestartedDisksTest.norDoesOneThatStartedWithTheOldListAndMissedTheRemoval`.

@@ -1,11 +1,15 @@
-# A reset spreads one seat's wrong schema to every node
+# A reset spread one seat's wrong schema to every node
 
-**Open.** Found by an independent test of `verify`.
+**Found by** an independent test of `verify`.
 
-**How it shows.** One seat's stored schema has a wrong bit that no block's checksum shows. That seat is the first to lead after a reset, and every node serves its schema. `verify` rebuilds the seat and then finds all nodes the same, but the schema in use stays wrong. The table's next change writes it to every disk.
+**How it showed.** One seat's stored schema had a wrong bit that no block's checksum showed. That seat was the first to lead after a reset, and every node served its schema. `verify` rebuilt the seat, but the schema in use stayed wrong. The table's next change wrote it to every disk.
 
-**Cause.** An epoch's first lock manager publishes its own stored schema, and `verify` compares only the stored ones.
+**Cause.** An epoch's first lock manager publishes its own stored schema, which nothing had checked.
 
-**Options.** `verify` could also compare the published schema with the stored one, and have a right seat publish it again. Or a follower could check the first published schema against its own disk. Neither has been tried.
+**Fix.** Each stored row of the schema ends with a checksum (`SealedRow`), and a disk on which one fails counts as damaged. Earlier releases pass over those bytes. Their rows get a checksum at the first registration or commit that this release applies.
 
-**Test.** `DivergenceTest.aWrongStoredSchemaDoesNotOutliveAResetAndAFullComparison`, which is expected to fail.
+**Rejected.** A vote before publishing would leave two seats that differ with no lock manager, and so with no `verify --trust`. It could not help a single node.
+
+**Cost.** Five bytes for each table.
+
+**Test.** `DivergenceTest.noResetSpreadsAWrongStoredSchema`. A bit that was wrong before its checksum was made is [another bug](a-wrong-row-is-served-until-it-is-found.md).

@@ -1,11 +1,13 @@
-# A repeated `seats remove` is refused after a restart
+# A repeated `seats remove` was refused after a restart
 
-**Open.** Found by a review.
+**Found by** a review.
 
-**How it shows.** The command says that there is no such seat, and exits with 2.
+**How it showed.** The command said that there was no such seat, and exited with 2.
 
-**Cause.** [Former seats](o8-seat-orders-cannot-be-repeated.md) are remembered only by the process that saw them.
+**Cause.** [Former seats](o8-seat-orders-cannot-be-repeated.md) were remembered only by the process that saw them.
 
-**Options.** The configuration could keep the last few names. This has not been tried.
+**Fix.** The tables' header ends with the names of the last 256 seats that have left. Earlier releases pass over them.
 
-**Test.** `SeatOrdersTest.aRemovalCanBeRepeatedAfterARestart`, which is expected to fail.
+**Cost.** Those names, on each disk.
+
+**Test.** `SeatOrdersTest.aRemovalCanBeRepeatedAfterARestart`.

@@ -8,7 +8,7 @@
 
 **Fix.** A process no longer reports a listed seat that it has seen in the cluster while its own disk was current. Its list is older than that removal, so it cannot mean that the seat was added again.
 
-**What remains.** A process that starts with the old list, and has not caught up before the removal, cannot know that. It still needs a restart with the right list, which the simulator's operator now gives it.
+A process that missed the removal was [another bug](a-node-that-missed-a-removal-awaits-the-seat.md).
 
 **Cost.** None was measured.
 

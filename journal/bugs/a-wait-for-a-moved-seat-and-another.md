@@ -6,10 +6,10 @@
 
 **Cause.** An ordered address held only while its order was open.
 
-**Fix.** Each seat keeps its ordered address for as long as it answers there. So the commands add up, and a repeat of `seats replace` records the address once there is a leader.
+**Fix.** Each seat keeps its ordered address for as long as it answers there. So the commands add up, and the next leader [records the address](an-unfinished-move-is-not-recorded.md).
 
 On real processes the status named no command at all for 60 s. A node that knew the seat's last process believes a new one only once that has answered it, which it cannot at another address. The advice to run `seats replace` now goes by any beacon, believed or not.
 
 **Test.** In `SeatOrdersTest`: `aMoveAndThenADeclarationEndTheWaitForAMovedSeatAndADeadOne`.
 
-**Cost.** The cluster can serve with an address that is not recorded. The order has then reported that it is unfinished, and a restart brings the wait back.
+**Cost.** None.

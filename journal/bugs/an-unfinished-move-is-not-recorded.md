@@ -1,11 +1,13 @@
-# A cluster goes on with an address that it has not recorded
+# A cluster went on with an address that it had not recorded
 
-**Open.** Found by a review.
+**Found by** a review.
 
-**How it shows.** `seats replace` times out beside a dead seat, and `seats lost` then ends the wait. Unless the first command is repeated, the next restart waits for the old address.
+**How it showed.** `seats replace` timed out beside a dead seat, and `seats lost` then ended the wait. Unless the first command was repeated, the next restart waited for the old address.
 
-**Cause.** [An ordered address](a-wait-for-a-moved-seat-and-another.md) stays in use after its order has ended, but only an open order asks a leader to record it.
+**Cause.** [An ordered address](a-wait-for-a-moved-seat-and-another.md) stayed in use after its order had ended, but only an open order asked a leader to record it.
 
-**Options.** The node could go on asking for as long as the seat answers there. This has not been tried.
+**Fix.** A leader records each ordered address at which its seat answers, its own included.
 
-**Test.** `SeatOrdersTest.aMoveThatTheClusterWentOnWithIsRecorded`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `SeatOrdersTest.aMoveThatTheClusterWentOnWithIsRecorded`.

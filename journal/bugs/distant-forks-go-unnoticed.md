@@ -1,11 +1,13 @@
-# Forks that are far apart can go unnoticed
+# Forks that were far apart could go unnoticed
 
-**Open.** Found by a review.
+**Found by** a review.
 
-**How it shows.** Disks go back without the flag, and their history has over 31 resets before a node of the other history returns. That node may be brought up to date without keeping its files.
+**How it showed.** Disks went back without the flag, and their history had over 31 resets before a node of the other history returned. That node could be brought up to date without keeping its files.
 
-**Cause.** [A lineage](h10-two-histories-meet.md) keeps 31 amendments, so the two lists cover no common entry.
+**Cause.** [A lineage](h10-two-histories-meet.md) kept 31 amendments, so the two lists covered no common entry.
 
-**Options.** The tables could keep every amendment, and a beacon carry those around its receiver's last. Or a node that cannot be compared could keep its files. Neither has been tried.
+**Fix.** The tables keep every amendment. A beacon still carries 32, which begin before its receiver's last. A node that is further behind follows no peer until that has answered it. No format changes.
 
-**Test.** `LineageTest.andThroughMore`, which is expected to fail.
+**Cost.** About seven bytes on each disk for each reset.
+
+**Tests.** `LineageTest.andThroughMore`. `ForksTest.andHoweverManyResetsThatHasHadSince` passed before too, and failed with a first form of the fix that lacked the wait for an answer.

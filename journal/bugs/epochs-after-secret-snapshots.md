@@ -12,13 +12,14 @@
 
 - A leader whose machine has rebooted moves the epoch on by the seconds that the last one lasted. A history from the same disks cannot have got further, but for the limits below.
 - The first lock manager of an epoch that has skipped numbers raises the schema's revision to it, and [skips table ids](two-histories-share-table-ids.md). It uses an ordinary commit, so this needs no feature level.
+- Every epoch but the first lasts a second, and a rebooted leader waits a second before it resets. So no history counts faster than the clock.
 - A replica exits if it is told of a higher epoch whose roster has no higher revision.
 
 **Tests.** `SecretSnapshotsTest`.
 
 **A second independent test** found two more ways, which are fixed. A node that restarted while it waited for the others no longer counted as rebooted. And an epoch's start came from the leader's clock alone, where it now comes from the middle one.
 
-**Cost.** After a power cut the epoch is a larger number. The first registration after it, or after a restore, takes two more entries.
+**Cost.** After a power cut the epoch is a larger number. That reset, or one that closely follows another, can come up to a second later. The first registration after it, or after a restore, takes two more entries.
 
 **Rejected.** An [era](h4-two-histories-share-their-counters.md) at every power cut would hold all tokens until an operator confirmed them. Counting in milliseconds would let a fast clock at a power cut outrank a later restore.
 
@@ -29,6 +30,6 @@
 A fast clock at an ordinary power cut would then outrank later restores, and one seat would outrank the cluster that grew from it. That moves the bug from a forgotten flag to faults that need no mistake.
 The wrong column needs no order, and is ended from feature level 5: a schema [names its history](../identities.md), and a client never reads rows by the schema of another (`TwoHistoriesTest`). That does not help clients of 0.5.0.
 
-**Limits.** The lost history can still be ahead if it began an era, which counts in milliseconds, if its epochs lasted under a second on average, or if both histories skip the most that is allowed, which is three years.
+**Limits.** The lost history can still be ahead if it began an era, which counts in milliseconds, or if both histories skip the most that is allowed, which is three years.
 No skip outranks every era and also stays below the next one. The clocks must not go back. The revision must be below the new epoch in both histories, which fails only if the schema changed more often than the epoch counts seconds.
 Revoked tokens come back. The seats have the state of a cluster that only lost power, whose tokens must work.

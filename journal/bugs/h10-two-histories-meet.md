@@ -8,7 +8,7 @@
 
 **Fix.** A history that goes on from restarted nodes begins with a reset, and a cluster grows by a change of seats. Both are amendments of the roster, and name random process ids.
 
-- From feature level 4 the tables keep the index and a hash of the last 31 amendments (`Lineage`). Beacons carry them until both nodes follow a leader and hear each other.
+- From feature level 4 the tables keep the index and a hash of [each amendment](distant-forks-go-unnoticed.md) (`Lineage`). Beacons carry them until both nodes follow a leader and hear each other.
 - Two lists that differ where both are committed prove a fork. Such a peer counts as one of another cluster, so its roster, its sightings and its Raft messages are ignored.
 - `Rivals` says which side gives way. With the same seats it is the one without a working majority. Its disks may be intact, but two intact disks with contradicting commits cannot both keep their votes.
 - A node takes a roster by gossip only from one whose own tables hold it. Otherwise a node with an empty disk could carry one side's roster to the other, as it did in one scripted seed of 700.
@@ -24,7 +24,7 @@
 **What is not noticed by this.** These are left to Raft's terms and to the checksums.
 
 - A machine that is rolled back with its running process, since no reset follows.
-- Histories with over 31 amendments since they parted, or that parted below level 4.
+- Histories that parted below level 4, or over 31 amendments before the upgrade to 0.7.0.
 - Rarely, a node that gave way, was restarted within milliseconds and has emptied its disk takes the roster from another of its old side. It needs another restart.
 
 A read replica of the losing side [exits and says why](a-replica-mixes-two-histories.md).

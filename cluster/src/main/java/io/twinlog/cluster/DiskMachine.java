@@ -9,6 +9,9 @@ public interface DiskMachine {
     /** The table store is about to be replaced or set aside. Reads of it are worthless until the next load. */
     void unload();
 
+    /** Throws a {@link io.twinlog.protocol.MalformedException} if a state is damaged. */
+    default void check(List<StoredRow> state) {}
+
     /** Replaces the state with the keys under {@link StoreKeys#ENGINE}: at start-up and after a checkpoint. */
     void load(List<StoredRow> state);
 

@@ -71,6 +71,7 @@ record DiskImage(
                         List.of(),
                         List.of(),
                         Lineage.Mark.NONE,
+                        List.of(),
                         List.of());
     }
 

@@ -1,6 +1,7 @@
 package io.twinlog.cluster.disklog;
 
 import io.twinlog.cluster.ClusterSettings;
+import io.twinlog.cluster.DiskMachine;
 import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.messages.RaftCodec;
 import io.twinlog.cluster.messages.Sighting;
@@ -28,6 +29,7 @@ final class DiskLoader {
 
     private final Store logStore;
     private final Store tableStore;
+    private final DiskMachine machine;
     private final Consumer<DiskImage> loaded;
     private final Consumer<String> damaged;
 
@@ -37,11 +39,12 @@ final class DiskLoader {
     private long tailBytes;
     private boolean tailIsPartial;
 
-    DiskLoader(ClusterContext context, Consumer<DiskImage> loaded, Consumer<String> damaged) {
+    DiskLoader(ClusterContext context, DiskMachine machine, Consumer<DiskImage> loaded, Consumer<String> damaged) {
         this.logStore = context.ports.logStore();
         this.tableStore = context.ports.tableStore();
         ClusterSettings.Sizes sizes = context.settings.sizes();
         this.mostTailBytes = sizes.tableFlushBytes() + 4L * sizes.inFlightBytes();
+        this.machine = machine;
         this.loaded = loaded;
         this.damaged = damaged;
     }
@@ -90,6 +93,7 @@ final class DiskLoader {
                         entries -> {
                             DiskImage image;
                             try {
+                                machine.check(engine);
                                 LogMark logStart =
                                         decode(log.get(4), LogMark::read).orElse(LogMark.START);
                                 image = new DiskImage(

@@ -54,7 +54,7 @@ public final class DiskReplica {
     private final Stores stores;
     private final EraTransition eraTransition;
     private final ForkResolver forkResolver;
-    /** The seats that this process has seen in the cluster while its disk was current. */
+    /** The seats that this process has seen in the cluster, or known to have left it, while its disk was current. */
     private final Set<String> seenSeated = new HashSet<>();
 
     private DiskPhase phase = DiskPhase.OPENING;
@@ -116,7 +116,7 @@ public final class DiskReplica {
 
     /**
      * The listed seats beyond the configuration. The other seats' settings may be as old as their folders. A list says nothing of a
-     * seat that was removed after the list was read.
+     * removed seat once this process has been a current voter without it.
      */
     public List<String> strangers() {
         List<String> seated = peers.seatsNotRemoved();
@@ -158,7 +158,13 @@ public final class DiskReplica {
 
     private void open() {
         putDown();
-        new DiskLoader(context, life.during(this::onLoaded), life.during(this::giveUp)).start();
+        new DiskLoader(context, machine, life.during(this::onLoaded), life.during(this::onUnreadable)).start();
+    }
+
+    /** The tables may be a copy that has just come, with the damage of its source. */
+    private void onUnreadable(String reason) {
+        seeker.onBadCopy();
+        giveUp(reason);
     }
 
     /**
@@ -594,6 +600,9 @@ public final class DiskReplica {
             stores.discardSetAside();
             context.forgetForeseen();
             seenSeated.addAll(context.config().allSeats());
+            Seat.names(context.settings.seats()).stream()
+                    .filter(context::wasSeat)
+                    .forEach(seenSeated::add);
         }
         if (hasUnreadDamage() && othersCanCommit(running.group.raft.log().configuration())) {
             giveUp("it is damaged: " + unreadDamage);

@@ -42,6 +42,7 @@ public final class DiskTables {
     private static final int ERA = 2;
 
     private static final int KEPT_ERA_ENDS = 32;
+    private static final int KEPT_FORMER_SEATS = 256;
 
     /**
      * The cluster layer's state as of the applied entry.
@@ -49,6 +50,7 @@ public final class DiskTables {
      * @param eraEnds the last entry before each era
      * @param marks of its {@link Lineage}, from feature level 4
      * @param seating of its lineage too, as {@code seatings} are
+     * @param formerSeats the latest that have left
      */
     public record Header(
             long clusterId,
@@ -57,9 +59,20 @@ public final class DiskTables {
             List<Position> eraEnds,
             List<Mark> marks,
             Mark seating,
-            List<Mark> seatings) {
+            List<Mark> seatings,
+            List<String> formerSeats) {
         Header with(Configuration voters, ClusterConfig next) {
-            return new Header(clusterId, voters, next, eraEnds, marks, seating, seatings);
+            return new Header(clusterId, voters, next, eraEnds, marks, seating, seatings, formerSeatsAfter(next));
+        }
+
+        private List<String> formerSeatsAfter(ClusterConfig next) {
+            return Stream.concat(
+                            config.allSeats().stream()
+                                    .filter(seat -> !next.allSeats().contains(seat)),
+                            formerSeats.stream())
+                    .distinct()
+                    .limit(KEPT_FORMER_SEATS)
+                    .toList();
         }
 
         /** Its lineage, for tables that have applied this entry. */
@@ -79,7 +92,7 @@ public final class DiskTables {
             if (!eraEnds.isEmpty() || !marks.isEmpty()) {
                 out.writeList(eraEnds, RaftCodec::write).writeList(marks, Mark::write);
                 seating.write(out);
-                out.writeList(seatings, Mark::write);
+                out.writeList(seatings, Mark::write).writeList(formerSeats, (seat, to) -> to.writeString(seat));
             }
             return out.toByteArray();
         }
@@ -92,7 +105,8 @@ public final class DiskTables {
                     in.hasRemaining() ? in.readList(RaftCodec::readPosition) : List.of(),
                     in.hasRemaining() ? in.readList(Mark::read) : List.of(),
                     in.hasRemaining() ? Mark.read(in) : Mark.NONE,
-                    in.hasRemaining() ? in.readList(Mark::read) : List.of());
+                    in.hasRemaining() ? in.readList(Mark::read) : List.of(),
+                    in.hasRemaining() ? in.readList(ByteSource::readString) : List.of());
         }
     }
 
@@ -116,6 +130,7 @@ public final class DiskTables {
         this.applied = image.applied();
         this.writtenBytes = applied.bytes();
         this.flushAtBytes = applied.bytes() + context.settings.sizes().tableFlushBytes();
+        context.noteFormerSeats(header.formerSeats());
         machine.load(image.engineState());
         machine.written(applied.index());
     }
@@ -250,7 +265,8 @@ public final class DiskTables {
                     ends,
                     lineage.marks(),
                     lineage.seating(),
-                    lineage.seatings());
+                    lineage.seatings(),
+                    header.formerSeats());
             applied = new LogMark(entry.position(), applied.bytes() + entry.sizeInBytes());
             try {
                 apply(entry, effects);

@@ -198,7 +198,11 @@ public final class ClusterContext {
         }
     }
 
-    /** Whether this node has seen a change of the seats begin with this one among them. */
+    public void noteFormerSeats(List<String> names) {
+        formerSeats.addAll(names);
+    }
+
+    /** Whether this node or its tables have seen a change of the seats begin with this one among them. */
     public boolean wasSeat(String name) {
         return formerSeats.contains(name);
     }

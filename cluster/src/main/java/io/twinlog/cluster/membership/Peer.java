@@ -32,6 +32,7 @@ public final class Peer {
     private long claimedAt = NEVER;
     private long returnedAt = NEVER;
     private long answeredAfter = NEVER;
+    private long toldLineageSince = Long.MAX_VALUE;
     private long disconnectedAt = NEVER;
     private long brokenAt = NEVER;
     private long connectedAt = NEVER;
@@ -228,7 +229,19 @@ public final class Peer {
 
     /** False for a node of another history too, so that nothing of it is believed. */
     public boolean inOurCluster() {
-        return hasOurBootstrapConfig() && !hasOtherHistory();
+        return hasOurBootstrapConfig() && !mayHaveOtherHistory();
+    }
+
+    /** A peer that is far ahead can be compared only once it has heard where our history ends. */
+    public boolean mayHaveOtherHistory() {
+        return hasOtherHistory()
+                || (beacon != null
+                        && answeredAfter < toldLineageSince
+                        && beacon.lineage().beginsBeyond(context.lineage()));
+    }
+
+    public void noteToldLineage(Lineage told) {
+        toldLineageSince = told.isKnown() ? Math.min(toldLineageSince, context.now()) : Long.MAX_VALUE;
     }
 
     /** Whether it has committed entries that contradict this node's. Any peer may be asked. */

@@ -22,6 +22,7 @@ public final class Peers {
     private static final int MAX_PEERS = 4 * Seat.MAX_SEATS;
 
     private final ClusterContext context;
+    private @Nullable List<Seat> ownMoveBeforeOrder;
     private final Map<String, Peer> peers = new TreeMap<>();
     private List<String> invited = List.of();
     private long invitedUntil;
@@ -60,15 +61,37 @@ public final class Peers {
                 .toList();
         if (order.from().equals(Seat.names(order.seats()))) {
             moving.forEach(context::redirect);
+            if (!led
+                    && order.seats().contains(context.settings.self())
+                    && !order.staying().contains(context.name())) {
+                ownMoveBeforeOrder = ownMove();
+            }
         }
     }
 
     /** An ordered address outlasts its order while the seat answers there, since the wait may need a further order to end. */
     public void keepMoves() {
-        context.redirected().stream()
+        answeringMoves().forEach(context::redirect);
+    }
+
+    /** The seats that answer at an address which an order gave. That includes this one, until a move of it is recorded. */
+    public Stream<Seat> orderedMoves() {
+        return Stream.concat(
+                answeringMoves().stream(),
+                Stream.of(context.settings.self()).filter(_ -> ownMove().equals(ownMoveBeforeOrder)));
+    }
+
+    private List<Seat> ownMove() {
+        return context.config().moved().stream()
+                .filter(seat -> seat.name().equals(context.name()))
+                .toList();
+    }
+
+    private List<Seat> answeringMoves() {
+        return context.redirected().stream()
                 .filter(seat -> get(seat.name()).inTouch()
                         && get(seat.name()).otherAddress().isEmpty())
-                .forEach(context::redirect);
+                .toList();
     }
 
     private boolean isSilentElsewhere(Seat seat) {

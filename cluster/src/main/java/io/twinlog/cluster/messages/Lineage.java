@@ -7,14 +7,14 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
- * Tells the histories of two disk logs apart, even if they have the same terms. It lists the latest committed entries that
+ * Tells the histories of two disk logs apart, even if they have the same terms. It lists the committed entries that
  * amend the configuration. A history that goes on from restarted nodes begins with such an entry, which names their new processes.
  *
  * @param era that of the log's last entry
  * @param marks every amendment after the first mark, which only says where the list begins. Empty if nothing is known
  * @param through the last entry that the list covers
  * @param seating the last amendment of a configuration whose seats were changing, however long ago
- * @param seatings like {@code marks}, but it never drops one, and gains only those that were the {@code seating}
+ * @param seatings like {@code marks}, but no excerpt drops one, and it gains only those that were the {@code seating}
  */
 public record Lineage(long era, List<Mark> marks, long through, Mark seating, List<Mark> seatings) {
     public static final Lineage UNKNOWN = new Lineage(0, List.of(), 0, Mark.NONE, List.of());
@@ -39,10 +39,45 @@ public record Lineage(long era, List<Mark> marks, long through, Mark seating, Li
     }
 
     public Lineage followedBy(Mark next, boolean changesSeats) {
-        List<Mark> latest = append(marks.subList(marks.size() / MOST_MARKS, marks.size()), next);
+        List<Mark> latest = append(marks, next);
         return changesSeats
                 ? new Lineage(era, latest, next.index(), next, append(seatings, next))
                 : new Lineage(era, latest, next.index(), seating, seatings);
+    }
+
+    /**
+     * As much as a beacon carries: the latest marks, or those from the receiver's last if that is earlier.
+     * After a fork all marks differ, so that is where it shows.
+     */
+    public Lineage excerptFor(Lineage receiver) {
+        int first = marks.size() - MOST_MARKS;
+        if (first <= 0) {
+            return this;
+        }
+        boolean comparable = receiver.isKnown()
+                && receiver.era == era
+                && receiver.through > marks.getFirst().index();
+        while (comparable
+                && first > 0
+                && marks.get(first).index() >= receiver.marks.getLast().index()) {
+            first--;
+        }
+        List<Mark> some = marks.subList(first, first + MOST_MARKS);
+        return new Lineage(
+                era,
+                some,
+                some.getLast().equals(marks.getLast())
+                        ? through
+                        : some.getLast().index(),
+                seating,
+                seatings);
+    }
+
+    /** Whether this may be an excerpt that was not made for the receiver. */
+    public boolean beginsBeyond(Lineage receiver) {
+        return marks.size() == MOST_MARKS
+                && receiver.isKnown()
+                && marks.getFirst().index() >= receiver.marks.getLast().index();
     }
 
     private static List<Mark> append(List<Mark> marks, Mark next) {
@@ -87,8 +122,9 @@ public record Lineage(long era, List<Mark> marks, long through, Mark seating, Li
         }
         long after = Math.max(marks.getFirst().index(), other.marks.getFirst().index());
         long last = Math.min(through, other.through);
-        return marks.stream()
-                .filter(mark -> after < mark.index() && mark.index() <= last)
+        return marks.reversed().stream()
+                .takeWhile(mark -> after < mark.index())
+                .filter(mark -> mark.index() <= last)
                 .toList();
     }
 

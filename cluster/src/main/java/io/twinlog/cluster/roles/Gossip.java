@@ -197,6 +197,10 @@ final class Gossip {
     }
 
     private void send(Peer peer, @Nullable Beacon answered, byte[] report) {
+        Lineage told = mayDiffer(peer)
+                ? context.lineage().excerptFor(answered == null ? Lineage.UNKNOWN : answered.lineage())
+                : Lineage.UNKNOWN;
+        peer.noteToldLineage(told);
         context.send(
                 peer.seat,
                 Lane.CONTROL,
@@ -209,7 +213,7 @@ final class Gossip {
                         answered == null ? 0 : answered.sentAt(),
                         witness.flushedBootOf(peer),
                         report,
-                        mayDiffer(peer) ? context.lineage() : Lineage.UNKNOWN));
+                        told));
     }
 
     private boolean mayDiffer(Peer peer) {

@@ -38,6 +38,7 @@ final class Reconfigurator {
 
     private static final Logger LOG = NodeLog.of(Reconfigurator.class);
     private static final int FEWEST_SEATS_TO_SKIP = 3;
+    private static final Duration SHORTEST_EPOCH = Duration.ofSeconds(1);
     /** Eras count in milliseconds, so the worst clock puts an epoch about a day ahead of theirs. */
     private static final long MOST_SKIPPED_SECONDS = Duration.ofDays(3 * 365).toSeconds();
 
@@ -79,14 +80,24 @@ final class Reconfigurator {
         }
         String cause = evidence.find(own.up(), List.of());
         if (cause != null) {
-            if (!handOvers.defersToSurvivor(disk, own)) {
+            if (!handOvers.defersToSurvivor(disk, own) && !isTooSoonToReset(disk, own)) {
                 reset(disk, lowestEpochAfterLoss(disk, own), cause);
             }
         } else if (config.changing() && Voters.seated(disk.group, config) && memorySeated(own)) {
             Coverage.SEATS_CHANGE_ENDED.mark();
             LOG.info("The seats are now {}", Seat.names(config.seats()));
             amend(disk, config.finishChange());
+        } else {
+            peers.orderedMoves()
+                    .filter(this::isElsewhereInConfig)
+                    .findFirst()
+                    .ifPresent(seat -> recordMove(seat, disk));
         }
+    }
+
+    private void recordMove(Seat seat, DiskMember disk) {
+        LOG.info("Seat {} moves to {}", seat.name(), seat.address());
+        amend(disk, context.config().move(seat));
     }
 
     OrderReply carryOut(Order order, DiskMember disk, NodeState own) {
@@ -118,7 +129,9 @@ final class Reconfigurator {
             return waiting(
                     order, "a majority of the memory group may be up even without those seats, so nothing was reset");
         }
-        reset(disk, Math.max(lowestEpochAfterLoss(disk, own), order.epochAbove() + 1), cause);
+        if (!isTooSoonToReset(disk, own)) {
+            reset(disk, Math.max(lowestEpochAfterLoss(disk, own), order.epochAbove() + 1), cause);
+        }
         return waiting(order, "a new epoch needs a majority of the seats to answer");
     }
 
@@ -237,8 +250,7 @@ final class Reconfigurator {
     }
 
     private OrderReply proposeMove(Order order, Seat seat, DiskMember disk) {
-        LOG.info("Seat {} moves to {}", seat.name(), seat.address());
-        amend(disk, context.config().move(seat));
+        recordMove(seat, disk);
         return waiting(order, "the new address of " + seat.name() + " has been proposed");
     }
 
@@ -304,13 +316,32 @@ final class Reconfigurator {
      */
     private long lowestEpochAfterLoss(DiskMember disk, NodeState own) {
         ClusterConfig config = context.config();
-        if (own.up() || !disk.rebooted() || config.seats().size() < FEWEST_SEATS_TO_SKIP) {
+        if (!skipsEpochs(disk, own)) {
             return 0;
         }
         long now = peers.wallMillis();
-        long seconds = (now - config.epoch().beganAtMillis()) / 1000;
+        long seconds = secondsOfEpoch();
         // An epoch that passed the time in milliseconds would outrank the next era.
         return Math.min(now, config.epoch().number() + Math.clamp(seconds, 0, MOST_SKIPPED_SECONDS));
+    }
+
+    private boolean skipsEpochs(DiskMember disk, NodeState own) {
+        return !own.up() && disk.rebooted() && context.config().seats().size() >= FEWEST_SEATS_TO_SKIP;
+    }
+
+    /** A skip outranks another history only if no epoch is shorter than a second, the last before a reboot included. */
+    private boolean isTooSoonToReset(DiskMember disk, NodeState own) {
+        if (context.config().seats().size() < FEWEST_SEATS_TO_SKIP
+                || context.now() - context.configSince() >= SHORTEST_EPOCH.toNanos()) {
+            return false;
+        }
+        return skipsEpochs(disk, own) || secondsOfEpoch() < 1;
+    }
+
+    /** The first epoch is given a second, so that a new cluster can reset at once. */
+    private long secondsOfEpoch() {
+        Epoch epoch = context.config().epoch();
+        return (peers.wallMillis() - epoch.beganAtMillis()) / 1000 + (epoch.number() == 1 ? 1 : 0);
     }
 
     private void reset(DiskMember disk, long lowestEpoch, String cause) {

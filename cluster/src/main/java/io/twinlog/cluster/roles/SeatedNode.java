@@ -157,7 +157,7 @@ final class SeatedNode implements Participant {
                 RaftGroup group =
                         consensus.epoch() == RaftGroup.DISK_EPOCH ? members.diskGroup() : members.memoryGroup();
                 if (group != null
-                        && !peers.get(from).hasOtherHistory()
+                        && !peers.get(from).mayHaveOtherHistory()
                         && (consensus.epoch() != RaftGroup.DISK_EPOCH || disk.admits(from, consensus.message()))) {
                     group.receive(from, consensus);
                 }

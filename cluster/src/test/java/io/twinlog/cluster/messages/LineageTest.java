@@ -2,7 +2,6 @@ package io.twinlog.cluster.messages;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.cluster.messages.Lineage.Mark;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,9 +16,23 @@ class LineageTest {
     }
 
     @Test
-    @KnownBug(journal = "distant-forks-go-unnoticed", failsWith = "the fork shows")
     void andThroughMore() {
-        assertThat(FORKED.contradicts(afterResets(100))).as("the fork shows").isTrue();
+        Lineage cluster = afterResets(100);
+
+        assertThat(FORKED.contradicts(cluster.excerptFor(FORKED))).isTrue();
+        assertThat(cluster.contradicts(FORKED.excerptFor(cluster))).isTrue();
+    }
+
+    @Test
+    void anExcerptIsShortAndAgreesWithEveryBeginningOfItsHistory() {
+        for (int known = 0; known <= 100; known++) {
+            Lineage behind = afterResets(known);
+            Lineage excerpt = afterResets(100).excerptFor(behind);
+
+            assertThat(excerpt.marks()).hasSize(32);
+            assertThat(behind.contradicts(excerpt)).isFalse();
+            assertThat(afterResets(120).contradicts(excerpt)).isFalse();
+        }
     }
 
     private static Lineage afterResets(int count) {

@@ -132,6 +132,12 @@ public final class DiskChecksum implements DiskMachine {
     }
 
     @Override
+    public void check(List<StoredRow> state) {
+        engine.check(
+                state.stream().filter(row -> row.key()[0] == StoreKeys.ENGINE).toList());
+    }
+
+    @Override
     public void load(List<StoredRow> state) {
         history.clear();
         applied = 0;

@@ -30,6 +30,7 @@ final class VerificationScan {
     private Store.@Nullable Snapshot snapshot;
     private long steps;
     private long pages;
+    private long rawSchemaSum;
     private boolean memoryRead;
     private boolean tellsOrigins;
     private boolean coversAll;
@@ -91,6 +92,7 @@ final class VerificationScan {
             add(TableRef.CHANGE_LOG, new RowDigest(0, RowDigest.hash(row.key(), row.value())));
         } else if (StoredState.isOfSchema(row)) {
             stored.add(row);
+            rawSchemaSum += RowDigest.hash(row.key(), row.value());
         }
     }
 
@@ -99,7 +101,7 @@ final class VerificationScan {
         try {
             return RowDigest.hash(FIRST_KEY, stored.schema().encode());
         } catch (MalformedException | Failure | IllegalArgumentException unreadable) {
-            return 0;
+            return rawSchemaSum;
         }
     }
 

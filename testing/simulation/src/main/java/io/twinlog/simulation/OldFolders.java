@@ -5,8 +5,11 @@ import io.twinlog.cluster.messages.RaftCodec;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.StoreKeys;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Table;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /** Makes the folder of a stopped node look as release 0.4 left its own. */
 public final class OldFolders {
@@ -35,5 +38,13 @@ public final class OldFolders {
         var _ = RaftCodec.readConfiguration(in);
         var _ = ClusterConfig.read(in);
         return Arrays.copyOf(header, header.length - in.remaining());
+    }
+
+    /** Releases up to 0.6 stored the schema with no checksum. */
+    public static void unsealSchema(SimulatedNode node) {
+        Map<byte[], byte[]> tables = new TreeMap<>(
+                node.tableDisk().rows().subMap(new byte[] {StoreKeys.ENGINE, 't'}, new byte[] {StoreKeys.ENGINE, 'u'}));
+        tables.forEach((key, row) -> node.tableDisk()
+                .tamper(key, Arrays.copyOf(row, Table.read(new ByteSource(row)).encodedBytes())));
     }
 }

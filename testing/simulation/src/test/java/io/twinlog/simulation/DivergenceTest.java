@@ -11,6 +11,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Row;
+import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.node.integrity.VerifyReport;
 import io.twinlog.node.integrity.VerifyReport.Outcome;
@@ -405,34 +407,73 @@ class DivergenceTest extends TamperedCluster {
         expectRebuildOf(victim);
     }
 
-    @Test
-    @KnownBug(journal = "a-reset-spreads-a-wrong-schema", failsWith = "the columns that are served")
-    void aWrongStoredSchemaDoesNotOutliveAResetAndAFullComparison() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noResetSpreadsAWrongStoredSchema(boolean storedByRelease06) {
         SimulatedNode victim = cluster.awaitLeader();
-        List<SimulatedNode> seats = cluster.nodesExcept(List.of(replica));
         cluster.runFor(120 * SECOND);
+        if (storedByRelease06) {
+            OldFolders.unsealSchema(victim);
+            resetSeats();
+            cluster.runFor(120 * SECOND);
+        }
         renameStoredColumn(victim);
+
         for (int resets = 0;
                 resets == 0 || (resets < 20 && !cluster.awaitLeader().equals(victim));
                 resets++) {
-            seats.forEach(SimulatedNode::kill);
-            seats.forEach(SimulatedNode::start);
-            cluster.awaitReady(seats);
+            resetSeats();
+            assertThat(cluster.awaitLeader()
+                            .node()
+                            .engine()
+                            .stillMemory()
+                            .schema()
+                            .encode())
+                    .asString(ISO_8859_1)
+                    .as("the columns that are served")
+                    .contains("text")
+                    .doesNotContain("next");
         }
 
-        assertThat(cluster.verify().outcome()).isEqualTo(Outcome.DIFFERS);
-        cluster.runFor(10 * SECOND);
+        assertThat(cluster.verify().outcome()).isEqualTo(Outcome.SAME);
+    }
 
-        assertThat(new String(
-                        cluster.awaitLeader()
-                                .node()
-                                .engine()
-                                .stillMemory()
-                                .schema()
-                                .encode(),
-                        ISO_8859_1))
-                .as("the columns that are served")
-                .doesNotContain("next");
+    @Test
+    @KnownBug(journal = "a-wrong-row-is-served-until-it-is-found", failsWith = "the row that is served")
+    void aWrongDiskRowIsNotServedBeforeAFullComparison() {
+        cluster.close();
+        startWith(settings -> settings.with(SHORT_DISK_LOG));
+        SimulatedNode victim = cluster.awaitLeader();
+        Scan last = Scan.of(DISK).descending().limit(1);
+        List<Row> right = cluster.await(db.reads().scanAsync(last)).rows();
+        assertThat(cluster.await(db.reads().scanAsync(last)).rows()).isEqualTo(right);
+        cluster.runFor(120 * SECOND);
+        Map.Entry<byte[], byte[]> row = lastDiskRow(victim, table(DISK).id());
+        victim.tableDisk()
+                .tamper(
+                        row.getKey(),
+                        new String(row.getValue(), ISO_8859_1)
+                                .replace("xx", "xy")
+                                .getBytes(ISO_8859_1));
+
+        for (int resets = 0;
+                resets == 0 || (resets < 20 && !cluster.awaitLeader().equals(victim));
+                resets++) {
+            resetSeats();
+        }
+
+        assertThat(cluster.awaitLeader()).isEqualTo(victim);
+        assertThat(cluster.await(db.reads().scanAsync(last)).rows())
+                .as("the row that is served")
+                .isEqualTo(right);
+    }
+
+    private void resetSeats() {
+        List<SimulatedNode> seats = cluster.nodesExcept(List.of(replica));
+        seats.forEach(SimulatedNode::kill);
+        seats.forEach(SimulatedNode::start);
+        cluster.awaitReady(seats);
+        cluster.runFor(3 * SECOND);
     }
 
     private static void renameStoredColumn(SimulatedNode victim) {

@@ -42,6 +42,16 @@ class ForksTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void aSeatThatReturnsGivesWayToTheWorkingMajorityWhateverTheTerms(long seed) {
+        returnToAnotherHistory(seed, 0);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void andHoweverManyResetsThatHasHadSince(long seed) {
+        returnToAnotherHistory(seed, 40);
+    }
+
+    private void returnToAnotherHistory(long seed, int moreResets) {
         start(seed, 3, true);
         List<SimulatedNode> order = dice.some(cluster.nodes(), 3);
         SimulatedNode old = order.get(1);
@@ -57,7 +67,7 @@ class ForksTest {
         snapshot.run();
         old.host().flushCounter().write(flushes);
         cluster.runFor(SECOND);
-        long count = work(majority, dice.pick(1, 2, 3));
+        long count = work(majority, dice.pick(1, 2, 3) + moreResets);
 
         order.getLast().start();
         expectToGiveWay(List.of(order.getLast()), count);

@@ -8,7 +8,6 @@ import static io.twinlog.simulation.Scripts.increment;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.cluster.ClusterStatus;
 import io.twinlog.node.NodeSettings;
@@ -201,7 +200,6 @@ class RestartedDisksTest {
     }
 
     @Test
-    @KnownBug(journal = "a-node-that-missed-a-removal-awaits-the-seat", failsWith = "ready")
     void norDoesOneThatStartedWithTheOldListAndMissedTheRemoval() {
         use(SimulatedCluster.start(1, 5));
         SimulatedNode late = majority.getFirst();

@@ -9,7 +9,6 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Scan;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
@@ -119,7 +118,6 @@ class SecretSnapshotsTest {
     }
 
     @Test
-    @KnownBug(journal = "epochs-after-secret-snapshots", failsWith = "the epoch after the brief one")
     void theEpochRisesPastOneThatLastedUnderASecond() {
         startAndTakeSnapshots(3);
         all.forEach(SimulatedNode::kill);

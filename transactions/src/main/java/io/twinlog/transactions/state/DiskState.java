@@ -194,15 +194,21 @@ public final class DiskState implements DiskMachine {
     }
 
     @Override
+    public void check(List<StoredRow> state) {
+        state.forEach(StoredSchema::check);
+    }
+
+    @Override
     public void load(List<StoredRow> state) {
+        check(state);
         unload();
         for (StoredRow row : state) {
             ByteSource key = new ByteSource(row.key(), 1, row.key().length - 1);
             ByteSource value = new ByteSource(row.value());
             switch (key.readByte()) {
                 case DiskKeys.HEAD -> readHead(value);
-                case DiskKeys.SCHEMA -> schema.load(value);
-                case DiskKeys.TABLE -> schema.loadTable(value);
+                case DiskKeys.SCHEMA -> schema.load(row.value());
+                case DiskKeys.TABLE -> schema.loadTable(row.value());
                 case DiskKeys.FORMER -> formers.load(key, value);
                 case DiskKeys.CHANGE_LOG -> changeLog.load(key, value);
                 case DiskKeys.TIME -> time = StoredTime.read(value);
@@ -483,6 +489,7 @@ public final class DiskState implements DiskMachine {
         unwritten.add(new Settling(
                 applied, settledThrough, settledBytes, changeLog.head().version()));
         changeLog.writeHead(effects);
+        schema.seal(effects);
         ByteSink head = new ByteSink().writeByte(FORMAT).writeVarLong(epoch);
         head.writeVarLong(registration).writeVarLong(registeredAt);
         head.writeVarLong(settledThrough).writeVarLong(abandonedThrough).writeVarLong(memoryTableDroppedAt);

@@ -5,6 +5,7 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.SchemaEdit;
+import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import java.util.ArrayList;
@@ -17,20 +18,32 @@ import java.util.List;
 final class StoredSchema {
     private Schema schema = Schema.EMPTY;
     private boolean inOneRow = true;
+    private boolean sealed = true;
 
     Schema get() {
         return schema;
     }
 
-    void load(ByteSource row) {
-        schema = Schema.read(row);
+    /** Throws a {@link io.twinlog.protocol.MalformedException} if this is a row of the schema, and is damaged. */
+    static void check(StoredRow row) {
+        switch (row.key()[1]) {
+            case DiskKeys.SCHEMA -> SealedRow.check(row.value(), Schema::read);
+            case DiskKeys.TABLE -> SealedRow.check(row.value(), Table::read);
+            default -> {}
+        }
+    }
+
+    void load(byte[] row) {
+        sealed &= SealedRow.isSealed(row);
+        schema = Schema.read(new ByteSource(row));
         inOneRow = !schema.tables().isEmpty();
     }
 
     /** The tables' rows must come after the schema's own, in the order of their ids. */
-    void loadTable(ByteSource row) {
+    void loadTable(byte[] row) {
+        sealed &= SealedRow.isSealed(row);
         List<Table> tables = new ArrayList<>(schema.tables());
-        tables.add(Table.read(row));
+        tables.add(Table.read(new ByteSource(row)));
         schema = new Schema(schema.revision(), schema.nextId(), tables, schema.identities());
     }
 
@@ -38,17 +51,30 @@ final class StoredSchema {
         Schema withOwnRows = inOneRow ? Schema.EMPTY : schema;
         schema = change.applyAt(version, schema);
         inOneRow = change instanceof SchemaChange.Whole;
+        store(withOwnRows, effects);
+    }
+
+    /** Writes the rows anew if an earlier release wrote any. */
+    void seal(WriteBatch effects) {
+        if (!sealed) {
+            sealed = true;
+            store(Schema.EMPTY, effects);
+        }
+    }
+
+    private void store(Schema withOwnRows, WriteBatch effects) {
 
         SchemaEdit rows = SchemaEdit.between(withOwnRows, inOneRow ? Schema.EMPTY : schema);
         rows.droppedIds().forEach(id -> effects.delete(keyOf(id)));
         for (Table table : rows.tables()) {
             ByteSink row = new ByteSink(table.encodedBytes());
             table.write(row);
-            effects.put(keyOf(table.id()), row.toByteArray());
+            effects.put(keyOf(table.id()), SealedRow.seal(row));
         }
         Schema head =
                 inOneRow ? schema : new Schema(schema.revision(), schema.nextId(), List.of(), schema.identities());
-        effects.put(DiskKeys.state(DiskKeys.SCHEMA).toByteArray(), head.encode());
+        effects.put(
+                DiskKeys.state(DiskKeys.SCHEMA).toByteArray(), SealedRow.seal(new ByteSink().writeRaw(head.encode())));
     }
 
     private static byte[] keyOf(int tableId) {

@@ -1,10 +1,13 @@
 package io.twinlog.transactions.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.ports.WriteBatch;
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ColumnType;
+import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.SchemaEdit;
 import io.twinlog.protocol.Storage;
@@ -39,12 +42,34 @@ class StoredSchemaTest {
 
             assertThat(load()).isEqualTo(stored.get());
             if (whole) {
-                assertThat(store.values()).containsExactly(stored.get().encode());
+                assertThat(store.values())
+                        .containsExactly(SealedRow.seal(
+                                new ByteSink().writeRaw(stored.get().encode())));
             } else if (!lastWasWhole) {
                 assertThat(effects.changes()).hasSize(2);
             }
             lastWasWhole = whole;
         }
+    }
+
+    @Test
+    void noFlippedBitPassesTheCheck() {
+        StoredSchema stored = new StoredSchema();
+        for (int step = 0; step < 20; step++) {
+            WriteBatch effects = new WriteBatch();
+            stored.apply(new SchemaChange.Edit(randomEdit(stored.get()), ""), Version.ZERO, effects);
+            write(effects);
+        }
+
+        store.forEach((key, value) -> {
+            StoredSchema.check(new StoredRow(key, value));
+            for (int bit = 0; bit < Byte.SIZE * value.length; bit++) {
+                byte[] flipped = value.clone();
+                flipped[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+                assertThatThrownBy(() -> StoredSchema.check(new StoredRow(key, flipped)))
+                        .isInstanceOf(MalformedException.class);
+            }
+        });
     }
 
     private SchemaEdit randomEdit(Schema schema) {

@@ -3,7 +3,6 @@ package io.twinlog.simulation.cluster;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.cluster.AdminResult;
 import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.cluster.Seat;
@@ -161,10 +160,11 @@ class SeatOrdersTest {
         assertThat(replace(all, first, moved).done()).isTrue();
     }
 
-    @Test
-    @KnownBug(journal = "an-unfinished-move-is-not-recorded", failsWith = "the recorded seats")
-    void aMoveThatTheClusterWentOnWithIsRecorded() {
-        ToyCluster all = ToyCluster.running(1, 3);
+    /** Either seat may come to lead. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void aMoveThatTheClusterWentOnWithIsRecorded(long seed) {
+        ToyCluster all = ToyCluster.running(seed, 3);
         ToyNode first = all.nodes.getFirst();
         all.nodes.subList(1, 3).forEach(ToyNode::kill);
         Seat moved = moveWithItsDisks(all, 1, ToyCluster.seats(all.nodes));
@@ -183,7 +183,6 @@ class SeatOrdersTest {
     }
 
     @Test
-    @KnownBug(journal = "a-restart-forgets-former-seats", failsWith = "known as a former seat")
     void aRemovalCanBeRepeatedAfterARestart() {
         ToyCluster all = ToyCluster.running(1, 1);
         ToyNode first = all.leader();

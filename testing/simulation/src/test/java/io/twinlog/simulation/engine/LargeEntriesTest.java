@@ -3,6 +3,7 @@ package io.twinlog.simulation.engine;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Uplink;
@@ -21,24 +22,40 @@ class LargeEntriesTest extends EngineScenario {
 
     @Test
     void aCopyEndsThoughEntriesLargerThanTheWindowKeepComing() {
-        restartUnderLargeEntries(MEGABYTE, 40, 100 * MILLISECOND);
+        restartUnderLargeEntries(follower(), MEGABYTE, 40, 100 * MILLISECOND);
         assertThat(cluster.verify().flawless()).isTrue();
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
     void aCopyEndsThoughTheyComeFasterThanItsLinkCarriesThem(int perMegabyte) {
-        restartUnderLargeEntries(MEGABYTE / perMegabyte, 100 * perMegabyte, 0);
+        restartUnderLargeEntries(follower(), MEGABYTE / perMegabyte, 100 * perMegabyte, 0);
         cluster.runFor(2000 * MILLISECOND);
         assertThat(cluster.verify().flawless()).isTrue();
     }
 
-    private void restartUnderLargeEntries(int bytes, int rounds, long pause) {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aReplicasCopyEndsIfItsLinkCarriesThem(int perMegabyte) {
+        SimulatedNode replica = cluster.addReplica();
+        replica.start();
+        restartUnderLargeEntries(replica, MEGABYTE / perMegabyte, 100 * perMegabyte, 100 * MILLISECOND / perMegabyte);
+    }
+
+    @Test
+    @KnownBug(journal = "large-entries-outrun-a-replica", failsWith = "ready while")
+    void andIfTheyComeFaster() {
+        SimulatedNode replica = cluster.addReplica();
+        replica.start();
+        restartUnderLargeEntries(replica, MEGABYTE, 100, 0);
+    }
+
+    private void restartUnderLargeEntries(SimulatedNode joiner, int bytes, int rounds, long pause) {
         load(
                 10_000,
                 (steps, number) -> steps.put(MEMORY, id(numbered(number)).and("data", new byte[1000]))
                         .quiet());
-        SimulatedNode joiner = follower();
+
         joiner.kill();
         joiner.host().downlink().set(Uplink.Condition.narrow(40 * MEGABYTE));
         joiner.start();
