@@ -6,4 +6,4 @@
 
 **Why no node can end it alone.** A checksum in each row would only make the window shorter, since the bit can flip before that one is made too. The node then has just the state of one that was given that value. Only another node can tell, so every read would have to ask a majority. A stale read asks nobody, and an answer that has been given cannot be taken back. Watches and mirrors [get a gap](a-mirror-keeps-a-wrong-row.md).
 
-**Test.** `DivergenceTest.aWrongDiskRowIsNotServedBeforeAFullComparison`, which is expected to fail.
+**Test.** `DisputeTest.aWrongDiskRowIsNotServedBeforeAFullComparison`, which is expected to fail.

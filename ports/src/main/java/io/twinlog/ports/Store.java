@@ -39,6 +39,14 @@ public interface Store {
      */
     void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> done);
 
+    /**
+     * Like {@link #scan}, for rows that this node can do without. Damage among them is {@link Fault#UNREAD_DAMAGE}, and gives an
+     * empty page.
+     */
+    default void scanSpare(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> done) {
+        scan(from, to, maxRows, maxBytes, done);
+    }
+
     /** Like {@link #scan}, but it gives nothing if it would take long, as it does where many rows were deleted. */
     default void scanBriefly(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Optional<Page>> done) {
         scan(from, to, maxRows, maxBytes, page -> done.accept(Optional.of(page)));

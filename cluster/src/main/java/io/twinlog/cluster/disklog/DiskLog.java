@@ -183,13 +183,14 @@ final class DiskLog implements LogStorage {
         Position startAsked = start.position();
         // The preceding entry is needed for its term. It is read separately, because it may be large enough to fill a
         // page.
-        store.get(List.of(LogKeys.entry(afterIndex)), before -> {
+        store.scanSpare(LogKeys.entry(afterIndex), LogKeys.entry(afterIndex + 1), 1, maxBytes, before -> {
             Optional<Position> previous = afterIndex == startAsked.index()
                     ? Optional.of(startAsked)
-                    : before.getFirst()
-                            .map(value ->
-                                    RaftCodec.readEntry(new ByteSource(value)).position());
-            store.scan(LogKeys.entry(afterIndex + 1), LogKeys.ENTRIES_END, ARCHIVE_ROWS, maxBytes, page -> {
+                    : before.rows().stream()
+                            .findFirst()
+                            .map(row -> RaftCodec.readEntry(new ByteSource(row.value()))
+                                    .position());
+            store.scanSpare(LogKeys.entry(afterIndex + 1), LogKeys.ENTRIES_END, ARCHIVE_ROWS, maxBytes, page -> {
                 if (closed) {
                     return;
                 }

@@ -79,6 +79,7 @@ public final class DiskReplica {
     private String unreadDamage = "";
 
     private boolean logDamaged;
+    private boolean tablesDamaged;
     private long damageNotedAt;
 
     public DiskReplica(ClusterContext context, Peers peers, Witness witness, DiskTrust trust, DiskMachine machine) {
@@ -210,7 +211,7 @@ public final class DiskReplica {
     }
 
     public void onCheckpointPull(String from, CheckpointPull pull) {
-        checkpoints.onPull(from, pull, writeFailure.lasts() || hasUnreadDamage() ? null : member());
+        checkpoints.onPull(from, pull, writeFailure.lasts() || (hasUnreadDamage() && tablesDamaged) ? null : member());
     }
 
     public void onBadCheckpoint() {
@@ -243,6 +244,7 @@ public final class DiskReplica {
 
     private void noteDamage(Store store, String detail) {
         damageNotedAt = hasUnreadDamage() && writeFailure.lasts() ? damageNotedAt : context.now();
+        tablesDamaged = (hasUnreadDamage() && tablesDamaged) || store.equals(context.ports.tableStore());
         logDamaged = hasDamagedLog() || store.equals(context.ports.logStore());
         LOG.error("This node's disk is damaged, and is rebuilt as soon as the others can spare its vote: {}", detail);
         unreadDamage = detail;

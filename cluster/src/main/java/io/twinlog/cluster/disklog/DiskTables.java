@@ -34,6 +34,7 @@ public final class DiskTables {
     static final byte[] CONDEMNED = {StoreKeys.CLUSTER, 'd'};
 
     private static final Logger LOG = NodeLog.of(DiskTables.class);
+    private static final byte[] DISPUTES = StoreKeys.disputes();
     private static final int ENGINE_COMMAND = 0;
     /** The next configuration. It is void unless it follows the very revision that its proposer saw. */
     private static final int AMENDMENT = 1;
@@ -283,7 +284,13 @@ public final class DiskTables {
         }
         LogMark upTo = applied;
         writesBegunAt.addLast(context.now());
-        context.ports.tableStore().write(effects.put(APPLIED, upTo.encode()), flush, () -> {
+        // The command that recovers from this disk looks for disputes in the tables alone.
+        boolean disputed = effects.changes().stream().anyMatch(change -> switch (change) {
+            case WriteBatch.Put put -> Arrays.equals(put.key(), DISPUTES);
+            case WriteBatch.Delete delete -> Arrays.equals(delete.key(), DISPUTES);
+            case WriteBatch.DeleteRange _ -> false;
+        });
+        context.ports.tableStore().write(effects.put(APPLIED, upTo.encode()), flush || disputed, () -> {
             if (!closed) {
                 writesBegunAt.removeFirst();
                 writtenBytes = upTo.bytes();

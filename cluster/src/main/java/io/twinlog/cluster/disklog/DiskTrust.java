@@ -95,9 +95,12 @@ public final class DiskTrust {
         return forked() || wasAhead;
     }
 
-    /** Whether the other seats are told that the cluster may go on from this old disk. */
+    /** Whether the other seats are told that the cluster may go on from this old disk. Their releases count, since the folders' level may be old. */
     boolean restored() {
-        return trust == Trust.OLD && (declaredOld || !barred()) && context.levels.current() >= FeatureLevel.RELEASE_0_7;
+        return trust == Trust.OLD
+                && (declaredOld || !barred())
+                && context.levels.highest() >= FeatureLevel.RELEASE_0_7
+                && peers.heard().stream().allMatch(peer -> peer.report().highestLevel() >= FeatureLevel.RELEASE_0_7);
     }
 
     boolean inDoubt() {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskRefuses whether its disk is full or hung, and has not been found to take writes again
  * @param silence its setting for a leader's silence, in nanoseconds
  * @param strangers the seats in its settings that its configuration lacks, and that may have been added since
- * @param diskRestored whether the operator lets the cluster go on from its old disk. It belongs to feature level 6
+ * @param diskRestored whether the operator lets the cluster go on from its old disk. Only for nodes that can follow feature level 6
  */
 public record NodeReport(
         @Nullable BootstrapConfig bootstrapConfig,

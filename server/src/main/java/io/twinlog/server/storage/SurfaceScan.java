@@ -5,10 +5,11 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /**
- * Finds out whether the files of a closed database can still be read. A file counts as damaged only if it fails on both
+ * Finds out whether the files of a database can still be read. A file counts as damaged only if it fails on both
  * sides of a synced write that works, so an outage of the whole disk never makes a node give up its data.
  */
 final class SurfaceScan {
@@ -37,6 +38,8 @@ final class SurfaceScan {
     private static void check(Path file, ByteBuffer buffer) throws IOException {
         try {
             readThrough(file, buffer);
+        } catch (NoSuchFileException merged) {
+            // An open database deletes files.
         } catch (AccessDeniedException denied) {
             throw new IOException("no permission to read " + file, denied);
         } catch (IOException first) {

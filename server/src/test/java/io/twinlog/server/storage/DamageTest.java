@@ -284,6 +284,22 @@ class DamageTest {
     }
 
     @Test
+    void aDamagedBlockOfSpareRowsLeavesTheStoreWorking() throws IOException {
+        writeTables();
+        flip(file(StoreKind.TABLES, ".sst"), 20);
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
+            tables.store.scanSpare(
+                    bytes(""),
+                    bytes("z"),
+                    10,
+                    1000,
+                    page -> assertThat(page.rows()).isEmpty());
+
+            assertThat(tables.awaitFault()).isEqualTo(Store.Fault.UNREAD_DAMAGE);
+        }
+    }
+
+    @Test
     void damageThatItsOwnNodeHasNotReadIsNotCopiedToAnother(@TempDir Path other) throws IOException {
         writeTables();
         flip(file(StoreKind.TABLES, ".sst"), 20);

@@ -8,6 +8,9 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.node.leader.EngineSettings;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.simulation.world.Disk;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +20,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -96,6 +100,24 @@ class DiskCombinationsTest {
                             node -> assertThat(node.node().cluster().status().waitingFor())
                                     .contains(cure));
         }
+    }
+
+    @Test
+    void norDoesAFlaggedCopyFromBeforeTheUpgrade() {
+        comebacks = List.of(Comeback.OLD, Comeback.OLD, Comeback.FLAGGED);
+        cluster = SimulatedCluster.start(
+                1,
+                3,
+                settings ->
+                        new NodeSettings(settings.withHighestLevel(FeatureLevel.RELEASE_0_6), EngineSettings.DEFAULT));
+        cluster.nodes()
+                .forEach(node -> node.setSettings(new NodeSettings(
+                        node.settings().cluster().withHighestLevel(FeatureLevel.HIGHEST), EngineSettings.DEFAULT)));
+
+        commitTwiceAndComeBack();
+
+        assertThat(goesOn()).isTrue();
+        assertThat(cluster.await(count(cluster.connect(), "a", DISK))).isEqualTo(2);
     }
 
     private void commitTwiceAndComeBack() {

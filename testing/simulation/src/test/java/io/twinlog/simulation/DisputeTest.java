@@ -8,11 +8,13 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.node.integrity.VerifyReport;
 import io.twinlog.node.integrity.VerifyReport.Outcome;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.world.Disk;
 import io.twinlog.transactions.state.DiskKeys;
+import io.twinlog.transactions.state.Disputes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +63,26 @@ class DisputeTest extends TamperedCluster {
         trust(right);
         restart(right);
         expectRepair(DISK);
+    }
+
+    @Test
+    void aDisputeReachesTheTablesFilesAtOnce() {
+        SimulatedNode right = tieTheDiskTable();
+        cluster.runFor(SECOND);
+
+        right.cutPower();
+
+        assertThat(right.tableDisk().rows().get(Disputes.KEY)).isNotNull();
+    }
+
+    @Test
+    @KnownBug(journal = "a-wrong-row-is-served-until-it-is-found", failsWith = "the row that is served")
+    void aWrongDiskRowIsNotServedBeforeAFullComparison() {
+        SimulatedNode wrong = follower();
+        changeLastDiskRow(wrong);
+        restart(wrong);
+
+        assertThat(read(wrong, DISK)).as("the row that is served").isIn(RIGHT, REFUSED);
     }
 
     @Test

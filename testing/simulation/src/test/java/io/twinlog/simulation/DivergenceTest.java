@@ -10,9 +10,6 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
-import io.twinlog.client.Row;
-import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.node.integrity.VerifyReport;
 import io.twinlog.node.integrity.VerifyReport.Outcome;
@@ -436,36 +433,6 @@ class DivergenceTest extends TamperedCluster {
         }
 
         assertThat(cluster.verify().outcome()).isEqualTo(Outcome.SAME);
-    }
-
-    @Test
-    @KnownBug(journal = "a-wrong-row-is-served-until-it-is-found", failsWith = "the row that is served")
-    void aWrongDiskRowIsNotServedBeforeAFullComparison() {
-        cluster.close();
-        startWith(settings -> settings.with(SHORT_DISK_LOG));
-        SimulatedNode victim = cluster.awaitLeader();
-        Scan last = Scan.of(DISK).descending().limit(1);
-        List<Row> right = cluster.await(db.reads().scanAsync(last)).rows();
-        assertThat(cluster.await(db.reads().scanAsync(last)).rows()).isEqualTo(right);
-        cluster.runFor(120 * SECOND);
-        Map.Entry<byte[], byte[]> row = lastDiskRow(victim, table(DISK).id());
-        victim.tableDisk()
-                .tamper(
-                        row.getKey(),
-                        new String(row.getValue(), ISO_8859_1)
-                                .replace("xx", "xy")
-                                .getBytes(ISO_8859_1));
-
-        for (int resets = 0;
-                resets == 0 || (resets < 20 && !cluster.awaitLeader().equals(victim));
-                resets++) {
-            resetSeats();
-        }
-
-        assertThat(cluster.awaitLeader()).isEqualTo(victim);
-        assertThat(cluster.await(db.reads().scanAsync(last)).rows())
-                .as("the row that is served")
-                .isEqualTo(right);
     }
 
     private void resetSeats() {

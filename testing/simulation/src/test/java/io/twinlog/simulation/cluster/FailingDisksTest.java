@@ -15,6 +15,7 @@ import io.twinlog.simulation.world.Task;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -141,6 +142,15 @@ class FailingDisksTest {
 
     @Test
     void aLeaderWithDamagedTablesStillFeedsAFollowerFromItsLog() {
+        feedAFollowerDespiteDamageIn(leader -> leader.tableStore);
+    }
+
+    @Test
+    void aLeaderWithADamagedLogStillLendsItsTables() {
+        feedAFollowerDespiteDamageIn(leader -> leader.logStore);
+    }
+
+    private void feedAFollowerDespiteDamageIn(Function<ToyNode, Store> store) {
         ToyCluster all = withLongLog(3);
         ToyNode leader = all.leader();
         ToyNode behind = all.followers().getFirst();
@@ -149,7 +159,7 @@ class FailingDisksTest {
         all.world.runFor(5 * SECOND);
 
         lost.kill();
-        leader.cluster.onStoreFault(leader.tableStore, Store.Fault.UNREAD_DAMAGE, "block checksum mismatch");
+        leader.cluster.onStoreFault(store.apply(leader), Store.Fault.UNREAD_DAMAGE, "block checksum mismatch");
         behind.task.resume();
 
         all.expectAgreement(List.of(leader, behind));

@@ -19,6 +19,7 @@ final class ToyNode {
     final Host host;
     final Disk logDisk;
     final Disk tableDisk;
+    DiskStore logStore;
     DiskStore tableStore;
     ClusterSettings settings;
     Cluster cluster;
@@ -56,7 +57,7 @@ final class ToyNode {
     void start() {
         task = host.spawn();
         port = new PeerPort(all.network, task);
-        DiskStore logStore = new DiskStore(all.world, task, logDisk);
+        logStore = new DiskStore(all.world, task, logDisk);
         tableStore = new DiskStore(all.world, task, tableDisk);
         disk = new ToyDisk(all.ledger);
         memory = new ToyMemory(all.ledger);
