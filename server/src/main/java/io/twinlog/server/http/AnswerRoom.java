@@ -2,8 +2,11 @@ package io.twinlog.server.http;
 
 import io.twinlog.client.internal.ResultRoom;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.program.Program;
 import io.twinlog.server.json.JsonTransactions;
+import io.twinlog.transactions.admission.HeapBudget;
 import io.twinlog.transactions.admission.MemoryPool;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the room for one write's answer before that write can commit. It begins with a little, and the write runs again if its
@@ -13,41 +16,55 @@ final class AnswerRoom implements ResultRoom {
     private static final int LEAST_RESULT_BYTES = 1 << 10;
 
     private final MemoryPool pool;
-    private final MemoryPool.Account account;
+    private final MemoryPool.Account promised;
+    private final @Nullable Program program;
+    private long heldBytes;
     private int resultBytes;
     private boolean widened;
     private boolean released;
 
-    AnswerRoom(MemoryPool pool) {
-        this.pool = pool;
-        this.account = pool.newAccount();
+    AnswerRoom(HeapBudget.Http budget, @Nullable Program program) {
+        this.pool = budget.results();
+        this.promised = budget.promised();
+        this.program = program;
     }
 
     @Override
     public int bytes() {
         if (resultBytes == 0) {
             resultBytes = (int) Math.max(LEAST_RESULT_BYTES, (pool.capacityBytes() / 8 - pool.usedBytes()) / 128);
-            account.add(released ? 0 : 2L * resultBytes);
+            hold(released ? 0 : 2L * resultBytes);
         }
         return resultBytes;
     }
 
-    /** It leaves half of the overdraft to the small answers. */
     @Override
     public boolean widenTo(int needed) {
         if (needed > resultBytes && !released) {
             // The rows may grow before the next run.
-            int granted = Math.max(needed, Math.min(needed + needed / 4, Limits.RESULT_BYTES));
-            long more = AnswerWriter.bytesOfLong(JsonTransactions.mostHeldBytes(granted)) - account.heldBytes();
+            int granted = Math.max(needed, Math.min(needed + needed / 16, Limits.RESULT_BYTES));
+            long bytes = AnswerWriter.bytesOfLong(JsonTransactions.mostHeldBytes(granted, program));
             synchronized (pool) {
-                if (!pool.isShort() || pool.freeBytes() - more > -pool.capacityBytes() / 4) {
-                    account.add(more);
+                if (hasRoomFor(bytes - heldBytes)) {
+                    hold(bytes);
                     resultBytes = granted;
                     widened = true;
                 }
             }
         }
         return needed <= resultBytes;
+    }
+
+    /** Writes that wait for a hung disk leave half of the pool to reads and watches. Small answers keep half of the overdraft. */
+    private boolean hasRoomFor(long more) {
+        long capacity = pool.capacityBytes();
+        return (promised.heldBytes() + more <= capacity / 2 || promised.heldBytes() - heldBytes <= capacity / 8)
+                && (!pool.isShort() || pool.freeBytes() - more > -capacity / 4);
+    }
+
+    private void hold(long bytes) {
+        promised.add(bytes - heldBytes);
+        heldBytes = bytes;
     }
 
     boolean isTaken() {
@@ -61,6 +78,6 @@ final class AnswerRoom implements ResultRoom {
 
     void release() {
         released = true;
-        account.add(-account.heldBytes());
+        hold(0);
     }
 }

@@ -3,6 +3,7 @@ package io.twinlog.server.http;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.program.Program;
 import io.twinlog.server.json.Deadline;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +67,9 @@ final class Caller {
     }
 
     /** The same for a transaction that may write, and so must have room for its answer first. */
-    Twinlog untimedWriter() {
-        room = gateways.newAnswerRoom();
+    Twinlog untimedWriter(@Nullable Program program) {
+        releaseRoom();
+        room = gateways.newAnswerRoom(program);
         return room == null ? untimedClient() : untimedClient().within(room);
     }
 

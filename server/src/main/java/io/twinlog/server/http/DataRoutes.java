@@ -79,7 +79,7 @@ final class DataRoutes {
         Caller caller = call.caller();
         return new JsonTransactions(
                         caller.untimedClient(),
-                        caller.untimedWriter(),
+                        caller::untimedWriter,
                         templates,
                         call.content().parser(),
                         caller.deadline(),

@@ -7,6 +7,7 @@ import io.twinlog.ports.Access;
 import io.twinlog.ports.Authenticator;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.program.Program;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -67,9 +68,9 @@ final class Gateways {
 
     /** Null below feature level 6, where the lock manager may not know how to keep to it. */
     @Nullable
-    AnswerRoom newAnswerRoom() {
+    AnswerRoom newAnswerRoom(@Nullable Program program) {
         return node.workerGroup().featureLevel() >= FeatureLevel.RELEASE_0_7
-                ? new AnswerRoom(node.workerGroup().budget.http().results())
+                ? new AnswerRoom(node.workerGroup().budget.http(), program)
                 : null;
     }
 

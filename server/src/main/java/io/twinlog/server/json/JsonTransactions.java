@@ -11,6 +11,8 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StepResult;
+import io.twinlog.protocol.program.Program;
+import io.twinlog.protocol.program.Step;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,8 +60,14 @@ public final class JsonTransactions {
         }
     }
 
+    /** Gives the client's view for a transaction that may write. */
+    public interface Writers {
+        /** @param program null for a keyed request that can only be looked up */
+        Twinlog viewFor(@Nullable Program program);
+    }
+
     private final Twinlog client;
-    private final Twinlog writer;
+    private final Writers writers;
     private final Templates templates;
     private final Executor parser;
     private final @Nullable Deadline deadline;
@@ -67,31 +75,33 @@ public final class JsonTransactions {
 
     /** Each call takes the client's own timeout, unless the request names one. */
     public JsonTransactions(Twinlog client, @Nullable Function<Twinlog, KeyedCall> keyed) {
-        this(client, client, new Templates(), Runnable::run, null, keyed);
+        this(client, _ -> client, new Templates(), Runnable::run, null, keyed);
     }
 
-    /**
-     * @param writer the client's view for transactions that may write
-     * @param keyed unless it is null, a write runs at most once for the key that this gives it
-     */
+    /** @param keyed unless it is null, a write runs at most once for the key that this gives it */
     public JsonTransactions(
             Twinlog client,
-            Twinlog writer,
+            Writers writers,
             Templates templates,
             Executor parser,
             @Nullable Deadline deadline,
             @Nullable Function<Twinlog, KeyedCall> keyed) {
         this.keyed = keyed;
         this.client = client;
-        this.writer = writer;
+        this.writers = writers;
         this.templates = templates;
         this.parser = parser;
         this.deadline = deadline;
     }
 
     /** The most that {@link Answered#heldBytes} can be for results of this size, without their outline. */
-    public static long mostHeldBytes(int resultBytes) {
-        return 2L * resultBytes + (long) ROW_BYTES * Math.min(Limits.READ_ROWS, resultBytes / 4);
+    public static long mostHeldBytes(int resultBytes, @Nullable Program program) {
+        long rows = program == null
+                ? Limits.READ_ROWS
+                : program.allSteps().stream()
+                        .mapToLong(step -> step instanceof Step.Scan scan ? 1L + scan.limit() : 1)
+                        .sum();
+        return 2L * resultBytes + (long) ROW_BYTES * Math.min(Math.min(rows, Limits.READ_ROWS), resultBytes / 4);
     }
 
     /** Fails, at once or later, with a {@link Failure} or a {@link TwinlogException}. */
@@ -169,7 +179,7 @@ public final class JsonTransactions {
                     || List.of(ErrorCode.BAD_REQUEST, ErrorCode.TOO_LARGE).contains(failure.code())) {
                 throw failure;
             }
-            return keyed.apply(timed(writer, terms))
+            return keyed.apply(timed(writers.viewFor(null), terms))
                     .recallAsync(failure)
                     .thenApply(first -> new Answered(Prepared.once(Outline.of(request.field("steps"))), first));
         }
@@ -181,7 +191,8 @@ public final class JsonTransactions {
         private CompletableFuture<Answered> send(TransactionRequest request, long typedByRevision) {
             TransactionRequest.Terms terms = request.terms();
             Prepared program = request.program();
-            Twinlog view = timed(program.mayWrite() ? writer : client, terms).inEpoch(request.epoch());
+            Twinlog view = timed(program.mayWrite() ? writers.viewFor(program.program()) : client, terms)
+                    .inEpoch(request.epoch());
             CompletableFuture<Result> result = switch (terms.read()) {
                 case null ->
                     keyed == null
