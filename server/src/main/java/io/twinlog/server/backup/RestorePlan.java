@@ -1,5 +1,6 @@
 package io.twinlog.server.backup;
 
+import java.util.ArrayList;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.backup.Timeline.Place;
 import io.twinlog.server.storage.BackupFile;
@@ -157,7 +158,7 @@ public final class RestorePlan implements RestoreSource {
         for (Full full : byPreference(inStretch, end.position().version())) {
             RestorePlan plan = new RestorePlan(full, end, point);
             try {
-                Fit fit = plan.walk(_ -> {});
+                Fit fit = plan.mayBeOfAnother(timeline) ? Fit.IS_OF_ANOTHER_HISTORY : plan.walk(_ -> {}, _ -> {});
                 if (fit == Fit.LEADS_THERE) {
                     return plan;
                 } else if (fit == Fit.IS_OF_ANOTHER_HISTORY && refusal == null) {
@@ -244,13 +245,32 @@ public final class RestorePlan implements RestoreSource {
 
     @Override
     public void forEachCommit(Visitor visitor) throws IOException {
-        if (walk(visitor) != Fit.LEADS_THERE) {
+        if (walk(_ -> {}, visitor) != Fit.LEADS_THERE) {
             throw ofAnotherHistory();
         }
     }
 
-    /** Visits the commits up to the end that the full backup lacks. */
-    private Fit walk(Visitor visitor) throws IOException {
+    @Override
+public List<RedoRecord> presumedCommits() throws IOException {
+List<RedoRecord> held = new ArrayList<>();
+if (!full.position.namesItsUnsettled()) { var _ = walk(held::add, _ -> {}); }
+// If it reaches past the end, nothing is added to it.
+return held.size() == full.position.unsettledCommits() ? held : List.of();
+}
+
+/** Whether histories part within the commits that the full backup only counts, and the follower did not begin this one from it. */
+private boolean mayBeOfAnother(Timeline timeline) throws IOException {
+BackupPosition position = full.position;
+if (position.namesItsUnsettled() || stretch.start().equals(position.settled())) { return false; }
+Optional<ChangePosition> own = stretch.placeAfter(position.settled(), position.unsettledCommits());
+for (Stretch other : timeline.stretches()) {
+if (other.contains(position.settled()) && !other.placeAfter(position.settled(), position.unsettledCommits()).equals(own)) { return true; }
+}
+return false;
+}
+
+/** Visits the commits up to the end that the full backup holds unsettled, and then those that it lacks. */
+private Fit walk(Visitor unsettled, Visitor visitor) throws IOException {
         BackupPosition position = full.position;
         int held = 0;
         if (!position.settled().equals(end)) {
@@ -264,7 +284,7 @@ public final class RestorePlan implements RestoreSource {
                         return Fit.IS_OF_ANOTHER_HISTORY;
                     } else if (held == position.unsettledCommits()) {
                         visitor.visit(record);
-                    } else if (!position.mayHold(held++, record.commit())) {
+                    } else if (position.mayHold(held++, record.commit())) { unsettled.visit(record); } else {
                         return Fit.IS_OF_ANOTHER_HISTORY;
                     }
                 }

@@ -1,5 +1,6 @@
 package io.twinlog.server.backup;
 
+import java.util.Optional;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.state.ChangePosition;
 import io.twinlog.transactions.state.RedoRecord;
@@ -45,11 +46,15 @@ record Stretch(List<ChangeFile> files) {
     }
 
     boolean contains(ChangePosition position) throws IOException {
-        if (!covers(position.version())) {
-            return false;
-        }
+        return placeAfter(position, 0).isPresent(); }
+
+/** Empty unless it has the position, and so many commits more. */
+Optional<ChangePosition> placeAfter(ChangePosition position, int commits) throws IOException {
+if (!covers(position.version())) { return Optional.empty(); }
         try (Cursor cursor = readFromBefore(position.version())) {
-            return cursor.skipTo(position);
+            boolean isThere = cursor.skipTo(position);
+for (int left = commits; isThere && left > 0; left--) { isThere = cursor.next() != null; }
+return isThere ? Optional.of(cursor.position()) : Optional.empty();
         }
     }
 

@@ -59,6 +59,10 @@ public final class Restore {
         long lastEpoch;
         boolean hasCredentials;
         try (Database restored = open(folder.path(), StoreKind.TABLES)) {
+            if (!new HeldCommits(source.presumedCommits()).areIn(restored)) {
+                throw new IOException(source.fullBackup()
+                        + " and the commits up to this point are of different histories. Take it out of the folder");
+            }
             lastEpoch = new BackupTables(restored).redo(source);
             // No seat can be better than the backup, so each is a witness. The disputes name the old seats.
             restored.write(

@@ -14,6 +14,11 @@ public interface RestoreSource {
 
     Path fullBackup();
 
+    /** The commits that are not repeated, since the full backup counts them as its last, though it cannot name them. */
+    default List<RedoRecord> presumedCommits() throws IOException {
+        return List.of();
+    }
+
     default void forEachCommit(Visitor visitor) throws IOException {}
 
     /** How far the clock by which rows expire had got at the restored point. Zero if only the tables can tell. */

@@ -429,7 +429,7 @@ class RestorePlanTest {
     }
 
     @Test
-    @KnownBug(journal = "an-old-full-backup-cannot-prove-its-history", failsWith = "to raise a throwable")
+    
     void aFullBackupOfTheLastReleaseIsNotMixedWithAnotherHistory() throws IOException {
         begin(1);
         commit(1);
@@ -439,6 +439,7 @@ class RestorePlanTest {
                 new RestorePlan.Full(folder, new BackupPosition(CLUSTER, positions.get(1), 1, 0, List.of()));
         startMillis = 0;
         backUp(1);
+try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) { writer.restartAt(positions.get(1)); }
         assertRefused("different histories", atSecond(3), forked);
     }
 

@@ -2,11 +2,14 @@ package io.twinlog.server.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.twinlog.client.TableBuilder;
 import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Schema;
@@ -16,17 +19,23 @@ import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
+import io.twinlog.protocol.Version;
+import io.twinlog.transactions.state.BackupProgress;
 import io.twinlog.transactions.state.CallId;
 import io.twinlog.transactions.state.DiskCommand;
 import io.twinlog.transactions.state.DiskKeys;
 import io.twinlog.transactions.state.DiskState;
+import io.twinlog.transactions.state.LoggedCommit;
+import io.twinlog.transactions.state.RedoRecord;
 import io.twinlog.transactions.state.SchemaChange;
 import io.twinlog.transactions.state.TableRef;
+import io.twinlog.transactions.state.TableWrites;
 import io.twinlog.transactions.state.Writes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A column is dropped while its values are in a row, in a result that waits for its client, and in a commit that is not settled. */
 class BackupTablesTest {
     private static final long MEMORY_BYTES = 16 << 20;
+    private static final TableChange DROP = TableChange.NONE.drop("secret");
 
     // These do not compress, so they would be in the file as they are.
     private static final String IN_A_ROW = "q8Zr2LxV0mKe";
@@ -50,19 +60,20 @@ class BackupTablesTest {
     private final DiskState state = new DiskState();
     private final WriteBatch effects = new WriteBatch();
 
-    @ParameterizedTest
-    @ValueSource(longs = {Long.MAX_VALUE, 0})
-    void aBackupHasAllRowsAndNoDroppedValueWhateverRoomItsNodeHas(long room, @TempDir Path data) throws IOException {
+    private void makeHistory(String unsettledKey, TableChange change) {
         Schema created = new Schema(1, users.id() + 1, List.of(users));
-        Schema changed = new Schema(
-                2, users.id() + 1, List.of(TableChange.NONE.drop("secret").applyTo(users)));
+        Schema changed = new Schema(2, users.id() + 1, List.of(change.applyTo(users)));
         state.load(List.of());
         apply(new DiskCommand.Register(1));
         changeSchema(Schema.EMPTY, created);
         put("settled", IN_A_ROW, IN_A_RESULT);
         apply(new DiskCommand.Settle(1, List.of(1L, 2L), List.of(), List.of()));
-        put("unsettled", UNSETTLED, "");
+        put(unsettledKey, UNSETTLED, "");
         changeSchema(created, changed);
+    }
+
+    private Path backUp(long room, Path data) throws IOException {
+        makeHistory("unsettled", DROP);
 
         StoreFolder folder = new StoreFolder(data.resolve("node"), StoreKind.TABLES, MEMORY_BYTES);
         folder.clean();
@@ -75,6 +86,13 @@ class BackupTablesTest {
         BackupFile.write(
                 backup, FeatureLevel.HIGHEST, new CheckpointReader(folder.withoutDroppedRows(checkpoint, room))::read);
 
+        return backup;
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MAX_VALUE, 0})
+    void aBackupHasAllRowsAndNoDroppedValueWhateverRoomItsNodeHas(long room, @TempDir Path data) throws IOException {
+        Path backup = backUp(room, data);
         String content = Files.readString(backup, ISO_8859_1);
         assertThat(List.of(IN_A_ROW, IN_A_RESULT, UNSETTLED)).noneMatch(content::contains);
         assertThat(Folders.list(backup.getParent())).containsExactly(backup);
@@ -86,6 +104,47 @@ class BackupTablesTest {
                     .containsExactly(
                             DiskKeys.row(users.id(), key("settled")), DiskKeys.row(users.id(), key("unsettled")));
         }
+    }
+
+    @Test
+    void aBackupThatOnlyCountsItsLastCommitsMustHaveWhatTheyWrote(@TempDir Path data) throws IOException {
+        Path backup = backUp(Long.MAX_VALUE, data);
+        makeHistory("another", DROP);
+        assertThatIOException()
+                .isThrownBy(() -> restorePresuming(backup, data))
+                .withMessageContaining("different histories");
+        makeHistory("unsettled", DROP.rename("k", "id"));
+        assertThatIOException()
+                .isThrownBy(() -> restorePresuming(backup, data))
+                .withMessageContaining("different histories");
+        makeHistory("unsettled", DROP);
+        restorePresuming(backup, data);
+    }
+
+    /** The files of changes have the two commits that are now unsettled. */
+    private void restorePresuming(Path backup, Path data) throws IOException {
+        apply(new DiskCommand.TendChangeLog(1, 500, new Version(0, 2), false, 0, BackupProgress.NONE, 1));
+        apply(new DiskCommand.Settle(1, List.of(3L, 4L), List.of(), List.of()));
+        List<byte[]> newestFirst = effects.changes().reversed().stream()
+                .filter(change -> change instanceof WriteBatch.Put put && put.key()[0] == StoreKeys.CHANGES)
+                .map(change -> ((WriteBatch.Put) change).value())
+                .toList();
+        RestoreSource source = new RestoreSource() {
+            @Override
+            public Path fullBackup() {
+                return backup;
+            }
+
+            @Override
+            public List<RedoRecord> presumedCommits() {
+                return List.of(
+                        new RedoRecord(
+                                LoggedCommit.read(new ByteSource(newestFirst.get(1))),
+                                List.of(TableWrites.newRowsOf(newestFirst.get(2)))),
+                        new RedoRecord(LoggedCommit.read(new ByteSource(newestFirst.getFirst())), List.of()));
+            }
+        };
+        Restore.from(source, data.resolve("restored"), 0, _ -> {});
     }
 
     private static byte[] key(String name) {

@@ -277,9 +277,7 @@ public final class DiskState implements DiskMachine {
     /** Repeats a commit of a continuous backup, on the tables of a full one. */
     void redo(RedoRecord record, WriteBatch effects) {
         LoggedCommit commit = record.commit();
-        for (int i = 0; i < commit.parts().size(); i++) {
-            TableWrites.apply(commit.parts().get(i).tableId(), record.newRows().get(i), effects);
-        }
+        record.writeRows(effects);
         if (commit.schemaChange() != null) {
             changeSchema(commit.schemaChange(), commit.version(), effects);
         }

@@ -1,5 +1,6 @@
 package io.twinlog.transactions.state;
 
+import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Failure;
@@ -36,5 +37,11 @@ public record RedoRecord(LoggedCommit commit, List<byte[]> newRows) {
             newRows.add(rows);
         }
         return new RedoRecord(commit, newRows);
+    }
+
+    public void writeRows(WriteBatch effects) {
+        for (int i = 0; i < newRows.size(); i++) {
+            TableWrites.apply(commit.parts().get(i).tableId(), newRows.get(i), effects);
+        }
     }
 }
