@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class BackupFollower {
     private static final Duration PERIOD = Duration.ofMillis(250);
     private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(5);
+    private static final Duration BETWEEN_LISTINGS = Duration.ofSeconds(1);
     private static final Duration BETWEEN_AUDITS = Duration.ofSeconds(2);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
     private static final Duration LONGEST_PAUSE_BEFORE_A_COPY = Duration.ofMinutes(10);
@@ -58,6 +59,7 @@ final class BackupFollower {
     private final FullBackups fullBackups;
     private final Consumer<String> warnings;
     private long nextReportNanos = System.nanoTime();
+    private long nextListingNanos = System.nanoTime();
     private int copiesSinceCurrent;
     private int copiesToMend;
     private long clockEpoch;
@@ -116,6 +118,7 @@ final class BackupFollower {
     private boolean catchUp() throws IOException, InterruptedException {
         long askedNanos = System.nanoTime();
         long askedMillis = surelyReached(lockManagerMillis.getAsLong());
+        Runnable onCaughtUp = askedNanos - nextListingNanos >= 0 ? writer.beginCatchingUp() : null;
         Version until = db.reads().version();
         boolean clockIsNew = false;
         for (boolean current = false; !current; ) {
@@ -136,6 +139,10 @@ final class BackupFollower {
             boolean isQuiet = current && page.records().isEmpty();
             writer.append(page, isQuiet ? Math.max(0, askedMillis - PERIOD.toMillis()) : 0);
             clockIsNew = page.expiryMillis() != 0 && clockEpoch != until.epoch();
+        }
+        if (onCaughtUp != null) {
+            onCaughtUp.run();
+            nextListingNanos = askedNanos + BETWEEN_LISTINGS.toNanos();
         }
         copiesSinceCurrent = 0;
         saveClock();

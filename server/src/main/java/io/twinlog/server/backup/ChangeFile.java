@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiryMillis that moment or an earlier one, by the clock that expires rows
  * @param isContinued whether a later file has been begun, from its end or after a gap
  * @param recentLengths those that it had in the last seconds, the latest first
+ * @param lostFulls the {@linkplain FullsAhead#marks marks} of the full backups that the cluster was found to be behind
  */
 record ChangeFile(
         Path path,
@@ -47,7 +48,8 @@ record ChangeFile(
         long expiryMillis,
         boolean isContinued,
         CommitTimes times,
-        List<Long> recentLengths) {
+        List<Long> recentLengths,
+        List<Integer> lostFulls) {
     /** It lies within one sector, which a disk writes whole or not at all. */
     static final int HEADER_BYTES = 256;
 
@@ -114,7 +116,8 @@ record ChangeFile(
                     0,
                     isContinued,
                     seen,
-                    List.of());
+                    List.of(),
+                    lostFulls);
         }
     }
 
@@ -131,14 +134,42 @@ record ChangeFile(
 
     ChangeFile continued() {
         return new ChangeFile(
-                path, clusterId, start, end, length, through, throughMillis, expiryMillis, true, times, recentLengths);
+                path,
+                clusterId,
+                start,
+                end,
+                length,
+                through,
+                throughMillis,
+                expiryMillis,
+                true,
+                times,
+                recentLengths,
+                lostFulls);
+    }
+
+    ChangeFile withLostFulls(List<Integer> marks) {
+        return new ChangeFile(
+                path,
+                clusterId,
+                start,
+                end,
+                length,
+                through,
+                throughMillis,
+                expiryMillis,
+                isContinued,
+                times,
+                recentLengths,
+                marks);
     }
 
     ByteBuffer encodeHeader() {
         ByteSink out = new ByteSink(HEADER_BYTES).writeRaw(FIRST_LINE).writeLong(clusterId);
         through.write(end.write(start.write(out)).writeVarLong(length));
         times.write(out.writeVarLong(throughMillis).writeVarLong(expiryMillis).writeBoolean(isContinued))
-                .writeList(recentLengths, (earlier, to) -> to.writeVarLong(length - earlier));
+                .writeList(recentLengths, (earlier, to) -> to.writeVarLong(length - earlier))
+                .writeList(lostFulls, (mark, to) -> to.writeInt(mark));
         byte[] header = Arrays.copyOf(out.toByteArray(), HEADER_BYTES);
         return ByteBuffer.wrap(header).putInt(CHECKED_BYTES, LoggedCommit.checksum(header, 0, CHECKED_BYTES));
     }
@@ -187,7 +218,8 @@ record ChangeFile(
                 in.readVarLong(),
                 in.readBoolean(),
                 CommitTimes.read(in),
-                in.readList(from -> length - from.readVarLong()));
+                in.readList(from -> length - from.readVarLong()),
+                in.readList(ByteSource::readInt));
     }
 
     /** Gives a file's commits in order, each only once it has been checked. */

@@ -1,6 +1,5 @@
 package io.twinlog.server.backup;
 
-import java.util.ArrayList;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.backup.Timeline.Place;
 import io.twinlog.server.storage.BackupFile;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,13 +74,8 @@ public final class RestorePlan implements RestoreSource {
         Place end = timeline.find(point);
         List<Full> oldestFirst =
                 fulls.stream().sorted(Comparator.comparing(Full::version)).toList();
-        Optional<Full> newer =
-                point.equals(RestorePoint.LATEST) ? newerThanAllChanges(oldestFirst, timeline) : Optional.empty();
-        return newer.isPresent()
-                ? new RestorePlan(
-                        newer.get(),
-                        new Place(end.stretch(), newer.get().position.settled()),
-                        point)
+        return point.equals(RestorePoint.LATEST)
+                ? latest(oldestFirst, timeline, end)
                 : choose(oldestFirst, timeline, end, point);
     }
 
@@ -116,37 +111,45 @@ public final class RestorePlan implements RestoreSource {
         }
     }
 
-    /** One that was taken while the follower was stopped or behind. */
-    private static Optional<Full> newerThanAllChanges(List<Full> oldestFirst, Timeline timeline) throws IOException {
-        ChangeFile last = timeline.stretches().getLast().last();
-        for (Full full : oldestFirst.reversed()) {
-            if (full.version().compareTo(last.end().version()) <= 0 || isAmong(full, timeline.stretches())) {
-                continue;
-            }
-            if (full.version().compareTo(last.through()) <= 0
-                    || full.position.settled().timeMillis()
-                            < Math.max(last.end().timeMillis(), last.throughMillis() - TimeSearch.SKEW_MILLIS)) {
-                if (timeline.stretches().size() > 1
-                        && last.start().timeMillis() < last.times().latestBefore()) {
-                    // The disks went back, and it has commits of the lost history that the follower never got.
-                    continue;
+    /** The end of the changes, or a full backup that was taken while the follower was stopped or behind. */
+    private static RestorePlan latest(List<Full> oldestFirst, Timeline timeline, Place end) throws IOException {
+        ChangeFile last = end.stretch().last();
+        FullsAhead ahead = FullsAhead.of(oldestFirst, timeline.stretches());
+        List<Full> newer = ahead.since(last.lostFulls())
+                .orElseThrow(() -> mayDiffer(ahead.fulls().getLast(), last));
+        for (Full full : newer.reversed()) {
+            if (!isDatedTooEarly(full, last, newer)) {
+                RestorePlan upToTheEnd = new RestorePlan(full, end, RestorePoint.LATEST);
+                if (full.version().compareTo(last.end().version()) > 0) {
+                    return new RestorePlan(
+                            full, new Place(end.stretch(), full.position.settled()), RestorePoint.LATEST);
+                } else if (upToTheEnd.walk(_ -> {}, _ -> {}) == Fit.IS_PAST_IT) {
+                    return upToTheEnd;
                 }
-                throw new IOException(
-                        "%s and %s may be of different histories. Restore the first by itself, or the folder until %s"
-                                .formatted(full.path, last.path(), last.end().version()));
+            } else if (timeline.stretches().size() == 1
+                    || last.start().timeMillis() >= last.times().latestBefore()) {
+                // Otherwise the disks went back, and it has commits of the lost history that the follower never got.
+                throw mayDiffer(full, last);
             }
-            return Optional.of(full);
         }
-        return Optional.empty();
+        return choose(oldestFirst, timeline, end, RestorePoint.LATEST);
     }
 
-    private static boolean isAmong(Full full, List<Stretch> stretches) throws IOException {
-        for (Stretch stretch : stretches) {
-            if (stretch.contains(full.position.settled())) {
-                return true;
-            }
-        }
-        return false;
+    /** Where no follower has marked the lost ones, only the clocks tell. */
+    private static boolean isDatedTooEarly(Full full, ChangeFile last, List<Full> newer) {
+        long millis = full.position.settled().timeMillis();
+        return full.version().compareTo(last.end().version()) > 0
+                && (full.version().compareTo(last.through()) <= 0
+                        || millis < Math.max(last.end().timeMillis(), last.throughMillis() - TimeSearch.SKEW_MILLIS)
+                        || newer.stream()
+                                .anyMatch(other -> other.version().compareTo(full.version()) < 0
+                                        && millis < other.position.settled().timeMillis() - TimeSearch.SKEW_MILLIS));
+    }
+
+    private static IOException mayDiffer(Full full, ChangeFile last) {
+        return new IOException(
+                "%s and %s may be of different histories. Restore the first by itself, or the folder until %s"
+                        .formatted(full.path, last.path(), last.end().version()));
     }
 
     private static RestorePlan choose(List<Full> oldestFirst, Timeline timeline, Place end, RestorePoint point)
@@ -245,32 +248,40 @@ public final class RestorePlan implements RestoreSource {
 
     @Override
     public void forEachCommit(Visitor visitor) throws IOException {
-        if (walk(_ -> {}, visitor) != Fit.LEADS_THERE) {
+        if (walk(_ -> {}, visitor) == Fit.IS_OF_ANOTHER_HISTORY) {
             throw ofAnotherHistory();
         }
     }
 
     @Override
-public List<RedoRecord> presumedCommits() throws IOException {
-List<RedoRecord> held = new ArrayList<>();
-if (!full.position.namesItsUnsettled()) { var _ = walk(held::add, _ -> {}); }
-// If it reaches past the end, nothing is added to it.
-return held.size() == full.position.unsettledCommits() ? held : List.of();
-}
+    public List<RedoRecord> presumedCommits() throws IOException {
+        List<RedoRecord> held = new ArrayList<>();
+        if (!full.position.namesItsUnsettled()) {
+            var _ = walk(held::add, _ -> {});
+        }
+        // If it reaches past the end, nothing is added to it.
+        return held.size() == full.position.unsettledCommits() ? held : List.of();
+    }
 
-/** Whether histories part within the commits that the full backup only counts, and the follower did not begin this one from it. */
-private boolean mayBeOfAnother(Timeline timeline) throws IOException {
-BackupPosition position = full.position;
-if (position.namesItsUnsettled() || stretch.start().equals(position.settled())) { return false; }
-Optional<ChangePosition> own = stretch.placeAfter(position.settled(), position.unsettledCommits());
-for (Stretch other : timeline.stretches()) {
-if (other.contains(position.settled()) && !other.placeAfter(position.settled(), position.unsettledCommits()).equals(own)) { return true; }
-}
-return false;
-}
+    /** Whether histories part within the commits that the full backup only counts, and the follower did not begin this one from it. */
+    private boolean mayBeOfAnother(Timeline timeline) throws IOException {
+        BackupPosition position = full.position;
+        if (position.namesItsUnsettled() || stretch.start().equals(position.settled())) {
+            return false;
+        }
+        Optional<ChangePosition> own = stretch.placeAfter(position.settled(), position.unsettledCommits());
+        for (Stretch other : timeline.stretches()) {
+            if (other.contains(position.settled())
+                    && !other.placeAfter(position.settled(), position.unsettledCommits())
+                            .equals(own)) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-/** Visits the commits up to the end that the full backup holds unsettled, and then those that it lacks. */
-private Fit walk(Visitor unsettled, Visitor visitor) throws IOException {
+    /** Visits the commits up to the end that the full backup holds unsettled, and then those that it lacks. */
+    private Fit walk(Visitor unsettled, Visitor visitor) throws IOException {
         BackupPosition position = full.position;
         int held = 0;
         if (!position.settled().equals(end)) {
@@ -284,15 +295,15 @@ private Fit walk(Visitor unsettled, Visitor visitor) throws IOException {
                         return Fit.IS_OF_ANOTHER_HISTORY;
                     } else if (held == position.unsettledCommits()) {
                         visitor.visit(record);
-                    } else if (position.mayHold(held++, record.commit())) { unsettled.visit(record); } else {
+                    } else if (position.mayHold(held++, record.commit())) {
+                        unsettled.visit(record);
+                    } else {
                         return Fit.IS_OF_ANOTHER_HISTORY;
                     }
                 }
             }
         }
-        return held == position.unsettledCommits() || point.equals(RestorePoint.LATEST)
-                ? Fit.LEADS_THERE
-                : Fit.IS_PAST_IT;
+        return held == position.unsettledCommits() ? Fit.LEADS_THERE : Fit.IS_PAST_IT;
     }
 
     private IOException ofAnotherHistory() {

@@ -1,12 +1,13 @@
 package io.twinlog.server.backup;
 
-import java.util.Optional;
 import io.twinlog.protocol.Version;
+import io.twinlog.server.storage.BackupPosition;
 import io.twinlog.transactions.state.ChangePosition;
 import io.twinlog.transactions.state.RedoRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Files of changes that each begin where the one before ends. A gap, a missing file or another history begins the next. */
@@ -45,16 +46,43 @@ record Stretch(List<ChangeFile> files) {
         return new Cursor(files.subList(first, files.size()));
     }
 
-    boolean contains(ChangePosition position) throws IOException {
-        return placeAfter(position, 0).isPresent(); }
+    /** Whether the full backup has more commits, if it is of the same history. */
+    boolean endsBefore(BackupPosition full) throws IOException {
+        Version settled = full.settled().version();
+        if (settled.compareTo(last().end().version()) > 0) {
+            return true;
+        }
+        int missing = settled.compareTo(start().version()) < 0 ? 0 : full.unsettledCommits();
+        for (ChangeFile file : files.reversed()) {
+            if (missing > 0 && file.end().version().compareTo(settled) > 0) {
+                try (ChangeFile.Reader reader = new ChangeFile.Reader(file)) {
+                    while (missing > 0 && reader.next() != null) {
+                        missing -= reader.position().version().compareTo(settled) > 0 ? 1 : 0;
+                    }
+                } catch (IOException damage) {
+                    // A restore that needs this file is refused when it reads it.
+                    return false;
+                }
+            }
+        }
+        return missing > 0;
+    }
 
-/** Empty unless it has the position, and so many commits more. */
-Optional<ChangePosition> placeAfter(ChangePosition position, int commits) throws IOException {
-if (!covers(position.version())) { return Optional.empty(); }
+    boolean contains(ChangePosition position) throws IOException {
+        return placeAfter(position, 0).isPresent();
+    }
+
+    /** Empty unless it has the position, and so many commits more. */
+    Optional<ChangePosition> placeAfter(ChangePosition position, int commits) throws IOException {
+        if (!covers(position.version())) {
+            return Optional.empty();
+        }
         try (Cursor cursor = readFromBefore(position.version())) {
             boolean isThere = cursor.skipTo(position);
-for (int left = commits; isThere && left > 0; left--) { isThere = cursor.next() != null; }
-return isThere ? Optional.of(cursor.position()) : Optional.empty();
+            for (int left = commits; isThere && left > 0; left--) {
+                isThere = cursor.next() != null;
+            }
+            return isThere ? Optional.of(cursor.position()) : Optional.empty();
         }
     }
 

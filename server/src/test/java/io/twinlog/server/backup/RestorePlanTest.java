@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
@@ -44,6 +43,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -429,7 +429,6 @@ class RestorePlanTest {
     }
 
     @Test
-    
     void aFullBackupOfTheLastReleaseIsNotMixedWithAnotherHistory() throws IOException {
         begin(1);
         commit(1);
@@ -439,7 +438,9 @@ class RestorePlanTest {
                 new RestorePlan.Full(folder, new BackupPosition(CLUSTER, positions.get(1), 1, 0, List.of()));
         startMillis = 0;
         backUp(1);
-try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) { writer.restartAt(positions.get(1)); }
+        try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) {
+            writer.restartAt(positions.get(1));
+        }
         assertRefused("different histories", atSecond(3), forked);
     }
 
@@ -569,17 +570,30 @@ try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) { writer.restartAt
 
     @Test
     void aFullBackupThatAQuietClusterHasLostIsNotTheLatest() throws IOException {
-        assertALostFullBackupIsRefused(0);
+        loseAFullBackup(0, List::of);
+        assertRefused("different histories", RestorePoint.LATEST, fullAfter(0, 0), fullAfter(2, 0));
     }
 
-    @Test
-    @KnownBug(journal = "a-lost-full-backup-under-a-fast-clock", failsWith = "to raise a throwable")
-    void norIsOneUnderAFastClock() throws IOException {
-        assertALostFullBackupIsRefused(DAY_MILLIS);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void norIsOneUnderAFastClock(int unsettled) throws IOException {
+        loseAFullBackup(DAY_MILLIS, () -> List.of(fullAfter(2 - unsettled, unsettled)));
+        RestorePlan.Full lost = fullAfter(2 - unsettled, unsettled);
+        assertThat(restore(RestorePoint.LATEST, fullAfter(0, 0), lost)).isEqualTo(commits(0, 1));
+
+        // The follower stops, and the cluster goes on.
+        begin(1);
+        startMillis = 0;
+        commit(1);
+        startMillis = 200_000;
+        IntStream.rangeClosed(2, 3).forEach(this::commit);
+        assertThat(RestorePlan.of(folder, List.of(fullAfter(0, 0), lost, fullAfter(3, 0)), RestorePoint.LATEST)
+                        .fullBackup())
+                .hasToString("full-3");
     }
 
     /** The disks go back to the first commit, where the follower finds them in the hundredth second. */
-    private void assertALostFullBackupIsRefused(long clockLeadMillis) throws IOException {
+    private void loseAFullBackup(long clockLeadMillis, Supplier<List<RestorePlan.Full>> seen) throws IOException {
         begin(1);
         commit(1);
         startMillis = clockLeadMillis;
@@ -587,7 +601,7 @@ try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) { writer.restartAt
         try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) {
             save(writer, 0, 1);
             writer.append(new RedoPage(false, positions.get(1).version(), positions.get(1), 0, List.of()), 100_000);
+            writer.noteCaughtUpSince(seen.get());
         }
-        assertRefused("different histories", RestorePoint.LATEST, fullAfter(0, 0), fullAfter(2, 0));
     }
 }

@@ -82,6 +82,7 @@ class SeededBackupTest {
             mayHaveAGap = false;
             RedoPage page = cluster.pageAfter(end);
             writer.append(page, 0);
+            writer.noteCaughtUpSince(List.copyOf(fulls.keySet()));
             page.records()
                     .forEach(record -> savedTimes.put(
                             ModelCluster.idOf(record),
@@ -132,10 +133,9 @@ class SeededBackupTest {
                             }
                         });
             }
-            // Only the clocks tell a full backup of a lost history from one that was taken after the follower stopped.
-            Optional<List<Long>> latest = clocksAreRight ? restore(RestorePoint.LATEST) : Optional.empty();
-            latest.ifPresent(
-                    commits -> assertThat(commits).as(() -> describe("the end")).isEqualTo(cluster.commits()));
+            restore(RestorePoint.LATEST)
+                    .ifPresent(commits ->
+                            assertThat(commits).as(() -> describe("the end")).isEqualTo(cluster.commits()));
             fulls.keySet()
                     .removeIf(full -> full.version()
                                     .compareTo(cluster.position().settled().version())
