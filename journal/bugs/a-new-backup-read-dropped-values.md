@@ -6,4 +6,3 @@
 - **Fix.** A page with such values is a gap, unless a follower that had begun by then still lacks it. No report can put a follower further back.
 - **Cost.** An old copy of a folder that is continued after such a drop takes a new full backup.
 - **Test.** `DropsAndBackupsTest.aDroppedColumnsValuesGoOnlyToABackupThatHadBegun`
-- **Still open.** [Others can read what a stopped follower lacks](a-stopped-follower-keeps-dropped-values-readable.md).

@@ -1,7 +1,8 @@
-# A stopped follower keeps dropped values readable
+# A stopped follower kept dropped values readable
 
 - **Found by** an independent test of the fixes.
-- **How it shows.** While any continuous backup is behind a drop, every credential with `backup:*` can read the dropped values, until the change log has passed them.
-- **Cause.** The cluster knows how far each follower is, but not whose it is.
-- **Open.** Not yet tried: tie a follower's id to the credential that reports it. A follower that changed its credential would then get a gap.
-- **Test.** `DropsAndBackupsTest.aFollowerThatHasStoppedOpensThemToNobodyElse`, expected to fail
+- **How it showed.** While any continuous backup was behind a drop, every credential with `backup:*` could read the dropped column's values, or the dropped table's rows.
+- **Cause.** The cluster knew how far each follower was, but not whose it was.
+- **Fix.** From feature level 6, half of a follower's id comes from its credential's name, and only a caller's own followers count. The entry that all shared at level 5 has no owner. It goes with the first report, which replaced it at that level too.
+- **Cost.** A follower that comes back under another credential's name, after such a drop, takes a new full backup.
+- **Test.** `DropsAndBackupsTest.aFollowerThatHasStoppedOpensThemToNobodyElse`

@@ -11,7 +11,6 @@ import io.twinlog.transactions.state.Invalidation;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BinaryOperator;
 
 /** Begins the {@link ChangeLog}, cuts it to its retention, and stores there what backups report. */
 public final class ChangeLogKeeper {
@@ -57,11 +56,10 @@ public final class ChangeLogKeeper {
         }
     }
 
-    /** No follower can go back to what the others have passed, since values that were dropped may lie there. */
     public void report(BackupProgress news) {
-        Version earliest = log().backups().updatedBy(reported).followers().values().stream()
-                .reduce(log().head().version(), BinaryOperator.minBy(Version::compareTo));
-        reported = reported.updatedBy(news.notBefore(earliest));
+
+        reported = reported.updatedBy(
+                news.notBefore(log().backups().updatedBy(reported), log().head().version()));
     }
 
     /** Returns the nanoseconds until it has more to do. */

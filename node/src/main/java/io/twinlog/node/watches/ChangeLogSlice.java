@@ -12,6 +12,7 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
+import io.twinlog.transactions.state.BackupProgress;
 import io.twinlog.transactions.state.ChangeLog;
 import io.twinlog.transactions.state.ChangeLog.Segment;
 import io.twinlog.transactions.state.DiskState;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -129,8 +131,9 @@ final class ChangeLogSlice {
     }
 
     /** For a slice of all tables. */
-    RedoPage forBackup(ChangeLog log, Schema schema, long expiryMillis) {
-        if (rows.contains(Optional.<byte[]>empty()) || hasUnawaitedDroppedValues(log, schema)) {
+    RedoPage forBackup(ChangeLog log, Schema schema, long expiryMillis, String credential) {
+        if (rows.contains(Optional.<byte[]>empty())
+                || hasUnawaitedDroppedValues(log, schema, log.backups().of(credential))) {
             return new RedoPage(true, through, log.head(), 0, List.of());
         }
         Iterator<Optional<byte[]>> stored = rows.iterator();
@@ -200,13 +203,14 @@ final class ChangeLogSlice {
     }
 
     /** Checksums keep a backup's rows from being redacted, so those values go only to a follower that had begun by then. */
-    private boolean hasUnawaitedDroppedValues(ChangeLog log, Schema schema) {
-        boolean[] found = {false};
+    private boolean hasUnawaitedDroppedValues(ChangeLog log, Schema schema, BackupProgress callers) {
+        Set<Integer> dropped = log.dropsNotAwaitedBy(callers);
+        boolean[] found = {writes.stream().anyMatch(write -> dropped.contains(write.tableId))};
         for (int i = 0; i < writes.size() && !found[0]; i++) {
             Table table = schema.withId(writes.get(i).tableId);
             if (table != null
                     && Redaction.isNeededFor(table)
-                    && !log.backups().awaits(writes.get(i).commit.version())) {
+                    && !callers.awaits(writes.get(i).commit.version())) {
                 TableWrites.forEach(
                         rows.get(i).orElseThrow(),
                         new byte[0],

@@ -265,7 +265,8 @@ public final class ChangeReads {
             long expiryMillis = memory.get().expiryClock().notedMillis();
             succeed(
                     call,
-                    slice.forBackup(disk.changeLog(), schema(), expiryMillis).encode());
+                    slice.forBackup(disk.changeLog(), schema(), expiryMillis, call.connection.principal())
+                            .encode());
             return;
         }
         byte[] prefix = Keys.encodePrefix(tablesOf(command).getFirst(), command.prefix());

@@ -166,7 +166,7 @@ public final class AdminActions implements AdminHandler {
                         new DiskClock(node.disk().epoch(), Base64.getEncoder().encodeToString(stored))));
             }
             case REPORT_BACKUP -> {
-                if (!node.engine().reportBackup(readProgress(Json.parse(command.argument())))) {
+                if (!node.engine().reportBackup(readProgress(Json.parse(command.argument()), connection.principal()))) {
                     throw ErrorCode.UNAVAILABLE.failure("this node is not the lock manager");
                 }
                 answer.accept(Records.json(new Reported(System.currentTimeMillis())));
@@ -215,10 +215,10 @@ public final class AdminActions implements AdminHandler {
     }
 
     /** It gives ages, so that the sender's clock need not agree with the cluster's. */
-    private BackupProgress readProgress(Input report) {
+    private BackupProgress readProgress(Input report, String credential) {
         long now = System.currentTimeMillis();
         long follower = node.cluster().featureLevel() >= FeatureLevel.RELEASE_0_7
-                ? report.optional("follower", id -> id.integer(Long.MIN_VALUE, Long.MAX_VALUE), BackupProgress.UNNAMED)
+                ? BackupProgress.idOf(credential, report.optional("follower", id -> id.integer(Long.MIN_VALUE, Long.MAX_VALUE), 0L))
                 : BackupProgress.UNNAMED;
         return new BackupProgress(
                 Map.of(

@@ -3,9 +3,11 @@ package io.twinlog.transactions.state;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Version;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 
 /**
@@ -18,7 +20,7 @@ import java.util.function.Predicate;
 public record BackupProgress(Map<Long, Version> followers, long fullMillis, long continuousMillis) {
     public static final BackupProgress NONE = new BackupProgress(Map.of(), 0, 0);
 
-    /** The id that all followers share below feature level 6, and those of release 0.6 always. */
+    /** The id that all followers share below feature level 6. Any credential may be its owner. */
     public static final long UNNAMED = 0;
 
     public static final int MOST_FOLLOWERS = 64;
@@ -39,6 +41,26 @@ public record BackupProgress(Map<Long, Version> followers, long fullMillis, long
         this(Map.of(UNNAMED, followed), fullMillis, continuousMillis);
     }
 
+    /** The id under which a credential's folder is listed. Its upper half stands for the credential's name. */
+    public static long idOf(String credential, long folder) {
+        return (long) ownerMark(credential) << Integer.SIZE | Integer.toUnsignedLong(Long.hashCode(folder)) | 1;
+    }
+
+    private static int ownerMark(String credential) {
+        byte[] name = credential.getBytes(StandardCharsets.UTF_8);
+        return LoggedCommit.checksum(name, 0, name.length);
+    }
+
+    public BackupProgress of(String credential) {
+        return ofOwnerOf(idOf(credential, 0));
+    }
+
+    private BackupProgress ofOwnerOf(long follower) {
+        Map<Long, Version> own = new TreeMap<>(followers);
+        own.keySet().removeIf(id -> id != UNNAMED && (id ^ follower) >>> Integer.SIZE != 0);
+        return new BackupProgress(own, fullMillis, continuousMillis);
+    }
+
     /** Whether some follower has yet to save the commit of this version. */
     public boolean awaits(Version commit) {
         return followers.values().stream().anyMatch(followed -> followed.compareTo(commit) < 0);
@@ -46,6 +68,9 @@ public record BackupProgress(Map<Long, Version> followers, long fullMillis, long
 
     public BackupProgress updatedBy(BackupProgress news) {
         Map<Long, Version> all = new TreeMap<>(followers);
+        if (!news.followers.isEmpty()) {
+            all.remove(UNNAMED);
+        }
         all.putAll(news.followers);
         return new BackupProgress(
                 all,
@@ -53,9 +78,14 @@ public record BackupProgress(Map<Long, Version> followers, long fullMillis, long
                 news.continuousMillis == 0 ? continuousMillis : news.continuousMillis);
     }
 
-    public BackupProgress notBefore(Version earliest) {
+    /** No follower can go back to what its credential's others have passed, since values that were dropped may lie there. */
+    public BackupProgress notBefore(BackupProgress known, Version head) {
         Map<Long, Version> raised = new TreeMap<>(followers);
-        raised.replaceAll((_, version) -> version.compareTo(earliest) < 0 ? earliest : version);
+        raised.replaceAll((id, version) -> {
+            Version earliest = known.ofOwnerOf(id).followers.values().stream()
+                    .reduce(head, BinaryOperator.minBy(Version::compareTo));
+            return version.compareTo(earliest) < 0 ? earliest : version;
+        });
         return new BackupProgress(raised, fullMillis, continuousMillis);
     }
 

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The recent disk commits under their final versions, for watches that resume and for continuous backups. It lies in the table
@@ -115,6 +117,14 @@ public final class ChangeLog {
 
     public BackupProgress backups() {
         return backups;
+    }
+
+    /** The dropped tables and indexes whose changes it keeps, but not for any of these followers. */
+    public Set<Integer> dropsNotAwaitedBy(BackupProgress followers) {
+        return drops.stream()
+                .filter(drop -> !followers.awaits(drop.version))
+                .map(Drop::tableId)
+                .collect(Collectors.toSet());
     }
 
     void noteFullBackup(long millis) {

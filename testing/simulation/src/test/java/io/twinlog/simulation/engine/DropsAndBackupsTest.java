@@ -1,5 +1,7 @@
 package io.twinlog.simulation.engine;
 
+import io.twinlog.client.Twinlog;
+import io.twinlog.transactions.state.RedoRecord;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,17 +50,26 @@ class DropsAndBackupsTest extends EngineScenario {
         assertThat(late.droppedAt()).contains(dropped);
     }
 
-    @Test
-    @KnownBug(journal = "a-stopped-follower-keeps-dropped-values-readable", failsWith = "what another caller gets")
-    void aFollowerThatHasStoppedOpensThemToNobodyElse() {
-        Version start = await(increment(db, "a", DISK)).version();
-        assertThat(manager().node().engine().reportBackup(new BackupProgress(Map.of(7L, start), 0, 0)))
-                .isTrue();
-        run(steps -> steps.put(DISK, id("secret").and("data", new byte[] {42})));
-        Version dropped = await(db.tables().changeAsync(DISK, TableChange.NONE.drop("data")));
-        cluster.runFor(SECOND);
-        assertThat(RedoPage.decode(await(db.readChangeLogAsync(start, dropped))).records())
-                .as("what another caller gets")
-                .isEmpty();
-    }
+@ParameterizedTest @ValueSource(booleans = {false, true})
+void aFollowerThatHasStoppedOpensThemToNobodyElse(boolean dropsTable) {
+Version start = await(increment(db, "a", DISK)).version();
+report("caller one", start);
+run(steps -> steps.put(DISK, id("secret").and("data", new byte[] {42})));
+Version dropped = await(dropsTable ? db.tables().dropAsync(DISK) : db.tables().changeAsync(DISK, TableChange.NONE.drop("data")));
+cluster.runFor(SECOND);
+assertThat(readAs("caller two", start, dropped)).isEmpty();
+report("caller two", start);
+assertThat(readAs("caller two", start, dropped)).isEmpty();
+assertThat(readAs("caller one", start, dropped)).hasSize(2);
+}
+
+private void report(String credential, Version followed) {
+assertThat(manager().node().engine().reportBackup(new BackupProgress(Map.of(BackupProgress.idOf(credential, 7), followed), 0, 0))).isTrue();
+cluster.runFor(SECOND);
+}
+
+private List<RedoRecord> readAs(String credential, Version after, Version until) {
+Twinlog caller = cluster.connect(options -> options.token(credential));
+return RedoPage.decode(await(caller.readChangeLogAsync(after, until))).records();
+}
 }
