@@ -4,6 +4,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.launcher.command.ClientOptions;
 import io.twinlog.launcher.command.Progress;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.wire.Wire;
@@ -240,7 +241,12 @@ public final class BackupCommand implements Callable<Integer> {
         state = address + " is checking its tables";
         position(node);
         try {
-            copyBy(node, index, BackupSource.BEGIN_AND_REDACT);
+            copyBy(
+                    node,
+                    index,
+                    levelOf(node) >= FeatureLevel.RELEASE_0_7
+                            ? BackupSource.BEGIN_AT_LEVEL_6
+                            : BackupSource.BEGIN_AND_REDACT);
         } catch (TwinlogException refusal) {
             if (!refusal.detail().contains(BackupSource.CANNOT_WRITE)) {
                 throw refusal;
@@ -249,11 +255,14 @@ public final class BackupCommand implements Callable<Integer> {
         }
     }
 
+    private static int levelOf(Twinlog node) throws InterruptedIOException {
+        return awaitWhileAlive(node, new Operator(node).status()).features().level();
+    }
+
     private void copyBy(Twinlog node, long index, String action) throws IOException {
         long total = begin(node, index, action);
         // The level is read after the checkpoint is made. It never falls, so it covers all that the checkpoint holds.
-        int level =
-                awaitWhileAlive(node, new Operator(node).status()).features().level();
+        int level = levelOf(node);
         long[] copied = {0};
         Queue<CompletableFuture<String>> asked = new ArrayDeque<>();
         BackupFile.Source parts = number -> {

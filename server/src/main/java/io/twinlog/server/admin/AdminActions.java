@@ -100,7 +100,8 @@ public final class AdminActions implements AdminHandler {
                         node.cluster()::isReadyButForWrites,
                         node.integrity()::diskDoubt,
                         this::confirmDiskIndex,
-                        () -> node.engine().memory().expiryClock().notedMillis());
+                        () -> node.engine().memory().expiryClock().notedMillis(),
+                        node.cluster()::featureLevel);
     }
 
     private void confirmDiskIndex(LongConsumer done) {
@@ -139,7 +140,11 @@ public final class AdminActions implements AdminHandler {
             }
         };
         switch (command.action()) {
-            case STATUS -> answer.accept(Records.json(status.get()));
+            case STATUS ->
+                answer.accept(Records.json(
+                        backups == null
+                                ? status.get()
+                                : status.get().withLevelAtMost(backups.highestLevelFor(connection))));
             case LOCKS ->
                 answer.accept(Records.json(new Locks(
                         epoch(),
@@ -218,7 +223,8 @@ public final class AdminActions implements AdminHandler {
     private BackupProgress readProgress(Input report, String credential) {
         long now = System.currentTimeMillis();
         long follower = node.cluster().featureLevel() >= FeatureLevel.RELEASE_0_7
-                ? BackupProgress.idOf(credential, report.optional("follower", id -> id.integer(Long.MIN_VALUE, Long.MAX_VALUE), 0L))
+                ? BackupProgress.idOf(
+                        credential, report.optional("follower", id -> id.integer(Long.MIN_VALUE, Long.MAX_VALUE), 0L))
                 : BackupProgress.UNNAMED;
         return new BackupProgress(
                 Map.of(

@@ -2,6 +2,7 @@ package io.twinlog.server.admin;
 
 import io.twinlog.cluster.ClusterStatus;
 import io.twinlog.node.AdminHandler;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.Store;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -36,6 +38,8 @@ public final class BackupSource implements AdminHandler {
     public static final String BEGIN = PREFIX + "begin";
     /** As {@link #BEGIN}, for a caller that takes dropped values out if the node lacks the room. */
     public static final String BEGIN_AND_REDACT = PREFIX + "begin-and-redact";
+    /** As {@link #BEGIN_AND_REDACT}, for a caller that knows feature level 6. It belongs to that level. */
+    public static final String BEGIN_AT_LEVEL_6 = PREFIX + "begin-at-level-6";
     /** As {@link #BEGIN}, after a refusal with {@link #CANNOT_WRITE}. The caller makes the checkpoint itself, from the rows. */
     public static final String BEGIN_ROWS = PREFIX + "begin-rows";
 
@@ -55,6 +59,7 @@ public final class BackupSource implements AdminHandler {
     private final BooleanSupplier readyButForWrites;
     private final Consumer<LongConsumer> confirm;
     private final LongSupplier expiryMillis;
+    private final IntSupplier featureLevel;
     private @Nullable Backup backup;
     private @Nullable CompletionStage<String> watchedInterruption;
 
@@ -92,7 +97,9 @@ public final class BackupSource implements AdminHandler {
             BooleanSupplier readyButForWrites,
             Supplier<String> doubt,
             Consumer<LongConsumer> confirm,
-            LongSupplier expiryMillis) {
+            LongSupplier expiryMillis,
+            IntSupplier featureLevel) {
+        this.featureLevel = featureLevel;
         this.expiryMillis = expiryMillis;
         this.doubt = doubt;
         this.readyButForWrites = readyButForWrites;
@@ -109,11 +116,21 @@ public final class BackupSource implements AdminHandler {
                 endIfStuck(connection);
                 tellPosition(connection, sequence);
             }
-            case BEGIN, BEGIN_AND_REDACT, BEGIN_ROWS ->
+            case BEGIN, BEGIN_AND_REDACT, BEGIN_AT_LEVEL_6, BEGIN_ROWS ->
                 begin(connection, sequence, argument.integer(0, Long.MAX_VALUE), admin.action());
             case READ -> read(connection, sequence, (int) argument.integer(0, Integer.MAX_VALUE));
             default -> throw ErrorCode.BAD_REQUEST.failure("there is no action " + Failure.quote(admin.action()));
         }
+    }
+
+    /**
+     * The command of release 0.6 copies the level from the status into its backup, and its follower must read that again. So it is
+     * told no level that it lacks, and the checkpoint carries the true one.
+     */
+    int highestLevelFor(ClientConnection connection) {
+        return backup != null && backup.owner.equals(connection) && backup.action.equals(BEGIN_AND_REDACT)
+                ? FeatureLevel.RELEASE_0_6
+                : FeatureLevel.HIGHEST;
     }
 
     /** A lock manager that was replaced may not know it. A backup's owner asks only for a sign of life. */
@@ -220,13 +237,14 @@ public final class BackupSource implements AdminHandler {
     }
 
     private void checkpoint(Backup begun) {
-        tables.checkpointForBackup(
-                begun.action.equals(BEGIN_AND_REDACT), expiryMillis.getAsLong(), made -> lend(made, begun), why -> {
-                    onStoreDone(begun);
-                    if (begun.equals(backup)) {
-                        end(why);
-                    }
-                });
+        int level = featureLevel.getAsInt();
+        boolean callerRedacts = !begun.action.equals(BEGIN) && level <= highestLevelFor(begun.owner);
+        tables.checkpointForBackup(callerRedacts, level, expiryMillis.getAsLong(), made -> lend(made, begun), why -> {
+            onStoreDone(begun);
+            if (begun.equals(backup)) {
+                end(why);
+            }
+        });
     }
 
     /** A store that has failed never calls back, so its callers would wait for their whole timeout. */

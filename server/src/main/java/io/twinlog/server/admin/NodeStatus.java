@@ -172,6 +172,39 @@ public record NodeStatus(
                 backupAges(node.disk().changeLog().backups()));
     }
 
+    NodeStatus withLevelAtMost(int level) {
+        FeatureStatus shown =
+                new FeatureStatus(Math.min(level, features.level()), features.highest(), features.heldBackBy());
+        return new NodeStatus(
+                node,
+                ready,
+                waitingFor,
+                awaitedSeats,
+                epoch,
+                lockManager,
+                reset,
+                mayLoseOne,
+                clockUnconfirmed,
+                credentialsUnconfirmed,
+                clusterId,
+                version,
+                seats,
+                outgoingSeats,
+                replicaSource,
+                diskLog,
+                memoryLog,
+                memory,
+                counts,
+                activity,
+                integrity,
+                shown,
+                links,
+                certificateExpiresAt,
+                restartObstacle,
+                troubleBySeat,
+                backupAgeSeconds);
+    }
+
     private static Map<String, Long> backupAges(BackupProgress backups) {
         Map<String, Long> ages =
                 new TreeMap<>(Map.of("full", backups.fullMillis(), "continuous", backups.continuousMillis()));

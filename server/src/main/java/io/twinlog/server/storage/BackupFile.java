@@ -120,7 +120,11 @@ public final class BackupFile {
             StoreFolder folder = new StoreFolder(work, StoreKind.TABLES, WORK_BYTES);
             folder.clean();
             Path checkpoint = maker.makeIn(folder);
-            writeParts(draft, level, new CheckpointReader(folder.withoutDroppedRows(checkpoint, Long.MAX_VALUE))::read);
+            writeParts(
+                    draft,
+                    level,
+                    new CheckpointReader(LevelMark.addTo(folder.withoutDroppedRows(checkpoint, Long.MAX_VALUE), level))
+                            ::read);
         } finally {
             Folders.delete(work);
         }
@@ -136,8 +140,13 @@ public final class BackupFile {
             to.write(part);
             return true;
         });
+        int marked = to.markedLevel().orElse(first.level);
+        if (marked > FeatureLevel.HIGHEST) {
+            throw new IOException(file + " is of a newer release");
+        }
         // A plain first line has no checksum, but no level below 5 gives a position.
-        return positionOf(file).isPresent() ? Math.max(first.level, FeatureLevel.RELEASE_0_6) : first.level;
+        int level = first.text.equals(plainFirstLine(first.level)) ? marked : Math.max(marked, first.level);
+        return positionOf(file).isPresent() ? Math.max(level, FeatureLevel.RELEASE_0_6) : level;
     }
 
     /** Reads all of it, and throws if it is damaged or cut short. */

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -29,6 +30,7 @@ final class CheckpointWriter {
     private final PartSequence sequence = new PartSequence();
     private @Nullable Path growing;
     private @Nullable PartialCheckpoint partial;
+    private OptionalInt markedLevel = OptionalInt.empty();
 
     CheckpointWriter(Path folder) {
         this.folder = folder;
@@ -36,6 +38,11 @@ final class CheckpointWriter {
 
     void write(byte[] encoded) throws IOException {
         CheckpointPart part = sequence.next(encoded);
+        OptionalInt level = LevelMark.levelOf(part.file());
+        if (level.isPresent()) {
+            markedLevel = level;
+            return;
+        }
         Path file = Files.createDirectories(folder).resolve(part.file());
         if (!file.equals(growing)) {
             checkGrown();
@@ -45,6 +52,11 @@ final class CheckpointWriter {
         if (part.number() % PARTS_BETWEEN_SYNCS == 0) {
             Folders.sync(file);
         }
+    }
+
+    /** That of a {@link LevelMark} among the parts, which becomes no file. */
+    OptionalInt markedLevel() {
+        return markedLevel;
     }
 
     /** Takes no more parts, and keeps what it can of those that it has. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.cluster.ClusterStatus;
 import io.twinlog.cluster.LinkStatus;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.Command;
@@ -31,6 +32,7 @@ class BackupSourceTest implements ClientConnection {
     private long applied = 10;
     private boolean ready = true;
     private boolean isFull;
+    private int level = FeatureLevel.RELEASE_0_6;
     private int storeSteps;
     private String doubt = "";
     private final List<LongConsumer> unconfirmed = new ArrayList<>();
@@ -200,8 +202,25 @@ class BackupSourceTest implements ClientConnection {
         }
     }
 
+    @Test
+    void theCommandOfTheLastReleaseIsToldALevelThatItCanRead(@TempDir Path data)
+            throws IOException, InterruptedException {
+        level = FeatureLevel.RELEASE_0_7;
+        try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
+            BackupSource source = sourceOf(tables);
+            assertThat(source.highestLevelFor(this)).isEqualTo(level);
+            source.handle(this, 1, new Command.Admin(BackupSource.BEGIN_AND_REDACT, "10"));
+            assertThat(nextReply()).isInstanceOf(Reply.Done.class);
+            assertThat(source.highestLevelFor(this)).isEqualTo(FeatureLevel.RELEASE_0_6);
+            source.handle(this, 2, new Command.Admin(BackupSource.BEGIN_AT_LEVEL_6, "10"));
+            assertThat(nextReply()).isInstanceOf(Reply.Done.class);
+            assertThat(source.highestLevelFor(this)).isEqualTo(level);
+        }
+    }
+
     private BackupSource sourceOf(RocksStore tables) {
-        return new BackupSource(tables, this::status, () -> isFull, () -> doubt, unconfirmed::add, () -> 0);
+        return new BackupSource(
+                tables, this::status, () -> isFull, () -> doubt, unconfirmed::add, () -> 0, () -> level);
     }
 
     private Reply nextReply() throws InterruptedException {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.Store;
 import io.twinlog.ports.WriteBatch;
 import java.io.IOException;
@@ -371,7 +372,7 @@ class DamageTest {
             for (long offset : new long[] {40, lastRecord + 5}) {
                 flip(manifest(), offset);
                 List<Object> outcomes = new ArrayList<>();
-                tables.store.checkpointForBackup(true, 0, outcomes::add, outcomes::add);
+                tables.store.checkpointForBackup(true, FeatureLevel.HIGHEST, 0, outcomes::add, outcomes::add);
                 tables.runUntil(() -> !outcomes.isEmpty());
                 assertThat(outcomes).singleElement().isInstanceOf(String.class);
                 flip(manifest(), offset);

@@ -67,7 +67,7 @@ class DroppedTableTest {
             }
             drop(tables, false);
             List<byte[]> parts = tables.partsOf(
-                    tables.await(done -> tables.store.checkpointForBackup(true, 0, done, Assertions::fail)));
+                    tables.await(done -> tables.store.checkpointForBackup(true, FeatureLevel.HIGHEST, 0, done, Assertions::fail)));
             assertThat(parts.stream().mapToInt(part -> part.length).sum()).isLessThan(ROW_BYTES);
             assertThat(tables.get("z-kept")).contains("2");
 

@@ -3,7 +3,6 @@ package io.twinlog.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.cluster.disklog.RestoreMark;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.Store;
@@ -22,6 +21,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -219,14 +219,26 @@ class RestoreTest {
     }
 
     @Test
-    @KnownBug(journal = "a-flipped-bit-raises-an-old-backups-level", failsWith = "to contain")
     void aFlippedBitDoesNotRaiseLevelFour() throws IOException {
-        Path file = folder.resolve("flipped");
-        BackupFile.write(
-                file, FeatureLevel.RELEASE_0_5, number -> number < parts.size() ? parts.get(number) : new byte[0]);
+        Path file = servedAt(FeatureLevel.RELEASE_0_5, FeatureLevel.RELEASE_0_5);
         byte[] bytes = Files.readAllBytes(file);
         bytes[LINE_OF_THE_OLD_COMMAND.indexOf('5')] ^= 1;
         assertRestoresAt(FeatureLevel.RELEASE_0_5, Files.write(file, bytes));
+    }
+
+    @Test
+    void aBackupByTheLastReleasesCommandKeepsItsNodesLevel() throws IOException {
+        assertRestoresAt(FeatureLevel.RELEASE_0_7, servedAt(FeatureLevel.RELEASE_0_7, FeatureLevel.RELEASE_0_6));
+    }
+
+    private Path servedAt(int level, int levelInFirstLine) throws IOException {
+        Path file = folder.resolve("served");
+        try (DrivenStore source = new DrivenStore(folder.resolve("source"), StoreKind.TABLES)) {
+            Store.Checkpoint made =
+                    source.await(done -> source.store.checkpointForBackup(true, level, 0, done, Assertions::fail));
+            BackupFile.write(file, levelInFirstLine, number -> source.await(done -> made.read(number, done)));
+        }
+        return file;
     }
 
     @Test
