@@ -5,4 +5,4 @@
 - **Cause:** The steps and the row of the key's record counted as the caller's.
 - **Fix:** A program that keeps a record may have its six steps and their terms on top, and its two writes.
 - **Test:** `KeyedLimitsTest.theMostSteps` and `theMostRowsWritten`.
-- **Cost:** None. [The other limits](a-key-takes-bytes-from-the-limits.md) are still lowered.
+- **Cost:** None. [The other limits](a-key-takes-bytes-from-the-limits.md) followed.

@@ -1,8 +1,8 @@
-# An idempotency key's record counts against the limits on bytes
+# An idempotency key's record counted against the limits on bytes
 
-- **State:** open.
 - **Found by:** a review, after [the same for steps and rows](a-key-lowers-the-limits.md).
-- **How it shows:** A request that is within its record's size of a limit on bytes, or within a few of the limits on rows read or locks, gets `too_large` if it has a key.
+- **How it showed:** A request that was within its record's size of a limit on bytes, or within a few of the limits on rows read or locks, got `too_large` if it had a key.
 - **Cause:** The record is written by ordinary steps of the same program.
-- **What a fix needs:** A node would have to know where the record's steps begin, and count them apart. A record can take 1 MiB, so the sizes of frames and entries need a look too. That was not tried.
-- **Test:** `KeyedLimitsTest.theMostBytesWritten`, which is expected to fail.
+- **Fix:** A plan marks where the record's steps begin. From there a run has room for the largest record on top of each limit. The client allows for those steps in the size of a request.
+- **Cost:** A keyed transaction can write about 1 MiB more than another.
+- **Test:** `KeyedLimitsTest.theMostBytesWritten`, `theMostRowsRead` and `theLargestRequest`.

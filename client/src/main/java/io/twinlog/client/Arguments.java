@@ -99,6 +99,10 @@ public final class Arguments {
         return this;
     }
 
+    int encodedBytes() {
+        return encoded.size();
+    }
+
     int count() {
         int count = 0;
         for (int at = 0; at < encoded.size(); at = Values.end(encoded.array(), at)) {

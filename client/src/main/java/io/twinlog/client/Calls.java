@@ -10,6 +10,7 @@ import io.twinlog.client.port.Driver;
 import io.twinlog.client.port.Warmable;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.program.Step;
@@ -183,6 +184,7 @@ record Calls(
     private final class Submission extends Call implements Runnable, Warmable {
         private final Callback callback;
         private final boolean needsLevel5;
+        private final boolean fitsButForItsRecord;
         private boolean answered;
 
         Submission(
@@ -194,6 +196,10 @@ record Calls(
             super(command, statement, hasEffect, terms);
             this.callback = callback;
             this.room = room();
+            this.fitsButForItsRecord = bytes() > Limits.REQUEST_BYTES
+                    && bytes() <= Limits.REQUEST_BYTES + KeyedRequests.SPARE_REQUEST_BYTES
+                    && statement != null
+                    && KeyedRequests.firstStepOfRecord(statement.program()) >= 0;
             this.needsLevel5 = statement != null && statement.protocolVersion() > Wire.LOWEST_VERSION;
         }
 
@@ -213,7 +219,7 @@ record Calls(
 
         void start() {
             boolean fits = client.backlog.add(weight());
-            if (bytes() > Limits.REQUEST_BYTES) {
+            if (bytes() > Limits.REQUEST_BYTES && !fitsButForItsRecord) {
                 refuse(ErrorCode.TOO_LARGE, bytes() + " bytes in a request; the limit is " + Limits.REQUEST_BYTES);
             } else if (needsLevel5 && client.catalog.protocolVersion() == Wire.LOWEST_VERSION) {
                 refuse(ErrorCode.INCOMPATIBLE, Step.Selection.NEEDS_LEVEL);

@@ -151,6 +151,7 @@ final class RequestRecord {
         }
         Keeping ready = program.keeping;
         if (ready != null
+                && arguments.encodedBytes() <= Limits.REQUEST_BYTES - KeyedRequests.SPARE_REQUEST_BYTES
                 && usedReason.equals(EXISTS)
                 && ready.table.equals(table)
                 && ready.arguments == count

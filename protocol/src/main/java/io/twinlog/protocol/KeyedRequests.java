@@ -14,6 +14,13 @@ import java.util.List;
  */
 public final class KeyedRequests {
     public static final String CALLER = "caller";
+
+    // How far a request may pass each limit for its record: the rows that it reads or locks, their bytes, and its
+    // steps' bytes.
+    public static final int SPARE_ROWS = 16;
+    public static final int SPARE_BYTES = 2 * Limits.ROW_BYTES;
+    public static final int SPARE_REQUEST_BYTES = 16 << 10;
+
     public static final TableDefinition IN_MEMORY = table("_requests_in_memory", Storage.MEMORY);
     public static final TableDefinition ON_DISK = table("_requests_on_disk", Storage.DISK);
 
@@ -45,6 +52,20 @@ public final class KeyedRequests {
         return program.allSteps().stream()
                 .noneMatch(step ->
                         step instanceof Step.Row row && row.writes() && row.operation() != Step.RowOperation.DELETE);
+    }
+
+    /** The place of the first of the program's last steps that keep a record, or -1 if it ends in no such steps. */
+    public static int firstStepOfRecord(Program program) {
+        List<Step> steps = program.steps();
+        int first = steps.size() - 1;
+        while (first > 0 && steps.get(first - 1) instanceof Step.Row row && isTable(row.table())) {
+            first--;
+        }
+        return first < steps.size() - 1
+                        && ((Step.Row) steps.get(steps.size() - 2)).values().get("results")
+                                == Expression.Context.RESULTS
+                ? first
+                : -1;
     }
 
     /** Throws a {@link Failure} if the program's client chose the table for its record by a schema that is no longer true. */

@@ -14,6 +14,15 @@ interface Action {
         }
     }
 
+    /** The first step of a keyed request's record, which does not count against the caller's limits. */
+    record BeginningRecord(Action step) implements Action {
+        @Override
+        public void run(CallFrame frame, Workspace workspace, ByteSink result) {
+            workspace.keepsRecord = true;
+            step.run(frame, workspace, result);
+        }
+    }
+
     static void runAll(Action[] actions, CallFrame frame, Workspace workspace, ByteSink result) {
         for (Action action : actions) {
             // Most steps are of these two kinds. Naming their classes lets the JIT compiler inline the call.

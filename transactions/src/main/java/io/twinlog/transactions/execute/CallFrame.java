@@ -5,6 +5,7 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.MalformedException;
@@ -329,9 +330,12 @@ public final class CallFrame implements Operation {
     void examine(int bytes) {
         examinedBytes += bytes;
         if (workingBytes() > allowance) {
-            Failure.checkLimit(terms, Limits.CONDITIONS_TESTED, "conditions tested by a request");
             Failure.checkLimit(
-                    workingBytes() - (long) Long.BYTES * terms,
+                    terms - (keepsRecord() ? KeyedRequests.SPARE_ROWS : 0L),
+                    Limits.CONDITIONS_TESTED,
+                    "conditions tested by a request");
+            Failure.checkLimit(
+                    workingBytes() - (long) Long.BYTES * terms - (keepsRecord() ? KeyedRequests.SPARE_BYTES : 0),
                     Limits.WORKING_BYTES,
                     "bytes of arguments, rows, and values computed or compared");
             if (runningIn == null) {
@@ -340,6 +344,10 @@ public final class CallFrame implements Operation {
             runningIn.exceedAllowance();
             allowance = Limits.WORKING_BYTES;
         }
+    }
+
+    boolean keepsRecord() {
+        return plan != null && plan.keepsRecord();
     }
 
     private long workingBytes() {

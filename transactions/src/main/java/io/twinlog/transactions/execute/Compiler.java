@@ -95,6 +95,10 @@ final class Compiler {
         Action[] actions = program.steps().stream()
                 .map(step -> step instanceof Step.Check check ? compiler.checkAction(check) : compiler.action(step))
                 .toArray(Action[]::new);
+        int record = KeyedRequests.firstStepOfRecord(program);
+        if (record >= 0) {
+            actions[record] = new Action.BeginningRecord(actions[record]);
+        }
         int earlyKeys = 0;
         for (CompiledKey key : compiler.memoized) {
             earlyKeys |= key.isKnownEarly() ? 1 << key.memo() : 0;

@@ -95,7 +95,8 @@ public final class LockingWorkspace extends WritingWorkspace {
     /** Takes the locks that the last run needs. See {@link LockTable#acquire}. */
     public @Nullable LockOwner takeLocks(LockTable locks, LockOwner owner, long nowNanos, long deadlineNanos) {
         try {
-            return locks.acquire(owner, needs, nowNanos, deadlineNanos);
+            if (keepsRecord) { owner.allowForRecord(); }
+return locks.acquire(owner, needs, nowNanos, deadlineNanos);
         } finally {
             locksSearched = owner.searched();
             forgetNeeds();
@@ -364,7 +365,7 @@ public final class LockingWorkspace extends WritingWorkspace {
     }
 
     /** Makes the private writes in another workspace, for a transaction that does not commit on disk. */
-    public void copyWritesTo(Workspace direct) {
+    public void copyWritesTo(Workspace direct) { direct.keepsRecord = keepsRecord;
         if (hasWritten()) {
             direct.noteWriteStep();
         }

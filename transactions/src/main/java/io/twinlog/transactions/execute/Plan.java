@@ -1,5 +1,6 @@
 package io.twinlog.transactions.execute;
 
+import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Schema;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -26,5 +27,14 @@ record Plan(
     @SuppressWarnings("ReferenceEquality") // A schema is never changed in place, and comparing two is slow.
     boolean isFor(Schema current) {
         return schema == current;
+    }
+
+    boolean keepsRecord() {
+        for (int at = Math.max(0, actions.length - KeyedRequests.SPARE_ROWS); at < actions.length; at++) {
+            if (actions[at] instanceof Action.BeginningRecord) {
+                return true;
+            }
+        }
+        return false;
     }
 }

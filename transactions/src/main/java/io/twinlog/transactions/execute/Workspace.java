@@ -3,6 +3,7 @@ package io.twinlog.transactions.execute;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
@@ -83,6 +84,10 @@ public class Workspace {
     private long missedBytes;
     private int deletedRows;
     private @Nullable FetchedRows fetched;
+
+    /** Whether the last run has reached the steps of a keyed request's record. */
+    boolean keepsRecord;
+
     private int rowsRead;
     private long bytesRead;
     private long otherBytes;
@@ -153,6 +158,7 @@ public class Workspace {
         forgetMisses();
         deletedRows = 0;
         rowsRead = 0;
+        keepsRecord = false;
         bytesRead = 0;
         otherBytes = 0;
         obstacle = Obstacle.NONE;
@@ -161,7 +167,8 @@ public class Workspace {
         try {
             checkEpoch(epoch, state.epoch());
             if (fetchedSoFar != null) {
-                Failure.checkLimit(fetchedSoFar.bytes(), 2L * Limits.READ_BYTES, "bytes fetched from disk");
+                long spare = operation instanceof CallFrame call && call.keepsRecord() ? KeyedRequests.SPARE_BYTES : 0;
+                Failure.checkLimit(fetchedSoFar.bytes() - spare, 2L * Limits.READ_BYTES, "bytes fetched from disk");
             }
             operation.run(this, result);
             return null;
@@ -361,10 +368,15 @@ public class Workspace {
         return unlatched(end) == TableAccess.ENDED;
     }
 
+    final long spareBytes() {
+        return keepsRecord ? KeyedRequests.SPARE_BYTES : 0;
+    }
+
     final void countRead(int length) {
         bytesRead += length;
-        Failure.checkLimit(++rowsRead, Limits.READ_ROWS, "rows read by a request");
-        Failure.checkLimit(bytesRead, Limits.READ_BYTES, "bytes read by a request");
+        Failure.checkLimit(
+                ++rowsRead - (keepsRecord ? KeyedRequests.SPARE_ROWS : 0L), Limits.READ_ROWS, "rows read by a request");
+        Failure.checkLimit(bytesRead - spareBytes(), Limits.READ_BYTES, "bytes read by a request");
         checkHeap();
         if (bytesRead + (long) READ_ROW_BYTES * rowsRead > allowance) {
             exceedAllowance();

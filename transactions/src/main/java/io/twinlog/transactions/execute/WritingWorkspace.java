@@ -4,7 +4,6 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Schema;
-import io.twinlog.protocol.Table;
 import io.twinlog.storage.memory.MemoryTable;
 import io.twinlog.storage.memory.TableAccess;
 import io.twinlog.transactions.admission.HeapMeter;
@@ -13,7 +12,6 @@ import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.TableRef;
 import io.twinlog.transactions.state.Writes;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** A workspace on the lock manager, where a run may write and may have to wait. */
@@ -103,19 +101,11 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
             }
         }
         writeBytes += (long) keyLength + valueLength + oldLength;
-        if (++writeCount > Limits.WRITES && !mayBeItsRecord(table)) {
-            Failure.checkLimit(writeCount, Limits.WRITES, "rows and index entries written by a transaction");
-        }
-        checkSize(writeBytes, Limits.WRITE_BYTES, "bytes of old and new rows written by a transaction");
-    }
-
-    /** The record of a keyed request comes last, with the entry of its time to live. */
-    private boolean mayBeItsRecord(TableRef table) {
-        List<Table> records = schema().tables().stream()
-                .filter(each -> KeyedRequests.isTable(each.name()))
-                .toList();
-        return writeCount <= Limits.WRITES + 2
-                && TableRef.allOf(Schema.ofOnly(records)).contains(table);
+        Failure.checkLimit(
+                ++writeCount - (keepsRecord ? KeyedRequests.SPARE_ROWS : 0L),
+                Limits.WRITES,
+                "rows and index entries written by a transaction");
+        checkSize(writeBytes, Limits.WRITE_BYTES + spareBytes(), "bytes of old and new rows written by a transaction");
     }
 
     /** The size past which later runs may make no memory table grow, or zero. */

@@ -41,6 +41,8 @@ public final class LockOwner {
     long searched;
     boolean committing;
 
+    volatile boolean keepsRecord;
+
     @Nullable
     Lock wanted;
 
@@ -138,5 +140,10 @@ public final class LockOwner {
 
     void wounded() {
         onWound.run();
+    }
+
+    /** The locks of a keyed request's record come on top of its limits. */
+    public void allowForRecord() {
+        keepsRecord = true;
     }
 }

@@ -2,6 +2,7 @@ package io.twinlog.transactions.locks;
 
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -236,9 +237,12 @@ public final class LockTable {
     }
 
     private void checkRoom(LockOwner owner, Span span) {
-        Failure.checkLimit(owner.held.size() + 1L, Limits.LOCKS_PER_TRANSACTION, "locks in a transaction");
+        int spareLocks = owner.keepsRecord ? KeyedRequests.SPARE_ROWS : 0;
+        Failure.checkLimit(owner.held.size() + 1L - spareLocks, Limits.LOCKS_PER_TRANSACTION, "locks in a transaction");
         Failure.checkLimit(
-                owner.bytes + span.lockBytes(), Limits.LOCK_BYTES_PER_TRANSACTION, "bytes of locks in a transaction");
+                owner.bytes + span.lockBytes() - (long) spareLocks * Limits.KEY_BYTES,
+                Limits.LOCK_BYTES_PER_TRANSACTION,
+                "bytes of locks in a transaction");
         Failure.checkLimit(owner.ranges + (span.isPrefix() ? 0L : 1L), RANGES_PER_TRANSACTION, "ranges locked");
     }
 

@@ -3,14 +3,16 @@ package io.twinlog.simulation.engine;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Columns;
+import io.twinlog.client.Prepared;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.wire.ProgramEncoder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,9 +52,39 @@ class KeyedLimitsTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "a-key-takes-bytes-from-the-limits", failsWith = "bytes of old and new rows written")
-    void theMostBytesWritten() {
-        Steps rewrite = puts(MEMORY, 8, (1 << 20) - 14);
+    void theLargestRequest() {
+        IntFunction<Steps> request = lastBytes -> {
+            Steps steps = puts(MEMORY, 15, 1 << 20);
+            steps.put(MEMORY, id("last").and("data", new byte[lastBytes])).quiet();
+            return steps;
+        };
+        int bytes = (1 << 20) - 1000;
+        bytes += Limits.REQUEST_BYTES
+                - ProgramEncoder.encode(request.apply(bytes).toProgram()).length;
+        Prepared largest = Prepared.once(request.apply(bytes).toProgram());
+        await(db.keyed("k", new byte[0]).runAsync(largest, Arguments.none()));
+        assertThat(await(db.reads().getAsync(MEMORY, id("last")))).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void theMostRowsRead(String written) {
+        load(1000, (steps, number) -> steps.put(MEMORY, id(numbered(number))).quiet());
+        Steps counts = steps(steps -> many(Limits.READ_ROWS / 1000 - 1, _ -> steps.count(Scan.of(MEMORY))));
+        // Only a put under locks counts as a read.
+        many(
+                written.equals(DISK) ? 999 : 1000,
+                number -> counts.get(MEMORY, id(numbered(number))).quiet());
+        counts.put(written, id(numbered(0))).quiet();
+        assertThat(outcomeWithKey("just so many", counts)).isEqualTo("done");
+        counts.get(MEMORY, id("one more")).quiet();
+        assertThat(outcomeWithKey("one too many", counts)).contains("100001 rows read");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void theMostBytesWritten(String table) {
+        Steps rewrite = puts(table, 8, (1 << 20) - 14);
         await(db.runAsync(rewrite));
         await(db.runAsync(rewrite).exceptionally(_ -> {
             throw new AssertionError("it is too large without a key");
