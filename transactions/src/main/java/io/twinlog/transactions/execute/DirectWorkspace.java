@@ -146,6 +146,9 @@ public final class DirectWorkspace extends WritingWorkspace {
         }
         Writes.appendMemory(records, table.id(), key, bytes, valueLength);
         countWrite(table, key.length(), valueLength, oldLength);
+        if (value != null) {
+            keyRecords.compare(table, undo.array(), imageAt + Integer.BYTES, oldLength, bytes, valueLength);
+        }
         checkUnlocked(table, key);
         return oldLength;
     }

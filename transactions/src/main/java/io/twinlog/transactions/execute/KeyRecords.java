@@ -2,25 +2,45 @@ package io.twinlog.transactions.execute;
 
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Values;
+import io.twinlog.protocol.Version;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.TableRef;
 import java.util.List;
 
 /** What a run adds to the records of keyed requests in memory, which have a share of their own in the tables' {@link MemoryQuota}. */
 final class KeyRecords {
+    private static final int ANSWER = KeyedRequests.placeInValue("answer");
+    /** Its digest, and the version in its results. */
+    private static final int LEAST_RECORD_BYTES = 48;
+
+    private record Totals(long growthBytes, int opened, int answered) {}
+
     private final MemoryState state;
     private Schema knownSchema = Schema.EMPTY;
     /** The table's id and those of its indexes. */
     private int[] ids = {};
 
     private long growthBytes;
+    // How many records have come to wait for their answer, and how many have got it.
+    private int opened;
+    private int answered;
+    private Totals kept = new Totals(0, 0, 0);
 
     KeyRecords(MemoryState state) {
         this.state = state;
     }
 
     void begin() {
-        growthBytes = 0;
+        growthBytes = kept.growthBytes;
+        opened = kept.opened;
+        answered = kept.answered;
+    }
+
+    /** The next run is a later part of the same transaction. */
+    void keep() {
+        kept = new Totals(growthBytes, opened, answered);
     }
 
     /** Returns false, and counts nothing, for a write to any other table. */
@@ -40,6 +60,40 @@ final class KeyRecords {
             }
         }
         return false;
+    }
+
+    /** Follows {@link #count} for a write that leaves a row. */
+    void compare(TableRef table, byte[] old, int oldAt, int oldLength, byte[] row, int length) {
+        if (ids.length > 0 && ids[0] == table.id()) {
+            boolean waited = awaitsAnswer(old, oldAt, oldLength);
+            boolean waits = awaitsAnswer(row, 0, length);
+            opened += waits && !waited ? 1 : 0;
+            answered += waited && !waits ? 1 : 0;
+        }
+    }
+
+    private static boolean awaitsAnswer(byte[] row, int at, int length) {
+        if (length < LEAST_RECORD_BYTES) {
+            return false;
+        }
+        int answer = StoredRow.columnStartIfAny(row, at, length, ANSWER);
+        return answer < 0 || row[answer] == Values.NULL;
+    }
+
+    /** Whether the run only gives a record its version, which each can get once. */
+    boolean isNote() {
+        return answered > 0
+                && opened == 0
+                && growthBytes
+                        <= new Version(state.epoch(), state.position())
+                                        .toString()
+                                        .length()
+                                + Integer.BYTES;
+    }
+
+    /** A record that waits again could take another note, so that is never free. */
+    long claimedBytes() {
+        return opened == 0 ? growthBytes : Math.max(growthBytes, (long) opened * LEAST_RECORD_BYTES);
     }
 
     long growthBytes() {

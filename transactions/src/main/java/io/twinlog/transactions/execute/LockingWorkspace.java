@@ -95,8 +95,10 @@ public final class LockingWorkspace extends WritingWorkspace {
     /** Takes the locks that the last run needs. See {@link LockTable#acquire}. */
     public @Nullable LockOwner takeLocks(LockTable locks, LockOwner owner, long nowNanos, long deadlineNanos) {
         try {
-            if (keepsRecord) { owner.allowForRecord(); }
-return locks.acquire(owner, needs, nowNanos, deadlineNanos);
+            if (keepsRecord) {
+                owner.allowForRecord();
+            }
+            return locks.acquire(owner, needs, nowNanos, deadlineNanos);
         } finally {
             locksSearched = owner.searched();
             forgetNeeds();
@@ -168,6 +170,7 @@ return locks.acquire(owner, needs, nowNanos, deadlineNanos);
 
     /** The last run's writes can no longer be discarded. */
     public void keepWrites() {
+        keyRecords.keep();
         undoOfRun.clear();
         undoOfRun.trimToSize();
         noteTotals();
@@ -327,6 +330,9 @@ return locks.acquire(owner, needs, nowNanos, deadlineNanos);
         }
         undoOfRun.add(new Overwritten(own, key, earlier));
         countWrite(table, key.length, lengthOf(value), lengthOf(old));
+        if (value != null) {
+            keyRecords.compare(table, old == null ? key : old, 0, lengthOf(old), value, value.length);
+        }
     }
 
     private NavigableMap<byte[], Pending> pendingIn(TableRef table) {
@@ -365,7 +371,8 @@ return locks.acquire(owner, needs, nowNanos, deadlineNanos);
     }
 
     /** Makes the private writes in another workspace, for a transaction that does not commit on disk. */
-    public void copyWritesTo(Workspace direct) { direct.keepsRecord = keepsRecord;
+    public void copyWritesTo(Workspace direct) {
+        direct.keepsRecord = keepsRecord;
         if (hasWritten()) {
             direct.noteWriteStep();
         }

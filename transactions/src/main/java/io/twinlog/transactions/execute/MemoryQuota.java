@@ -26,9 +26,6 @@ public final class MemoryQuota {
 
     private static final int SMALL_RECORD_BYTES = 4 << 10;
 
-    /** More than the note of its version adds to a record, and less than any new record takes. */
-    private static final int VERSION_NOTE_BYTES = 64;
-
     private static final Failure TOO_MANY_RECORDS = ErrorCode.MEMORY_FULL.failure(
             "the records of keyed requests fill their share of the memory tables until older ones expire; quiet steps make them smaller");
     private static final Failure TOO_MANY_OUTCOMES =
@@ -99,7 +96,7 @@ public final class MemoryQuota {
             throw ErrorCode.MEMORY_FULL.failure(
                     "the memory tables are at their limit of " + tableBytes + " bytes; deletes still work");
         }
-        if (workspace.keyRecords.growthBytes() > 0
+        if (workspace.keyRecords.claimedBytes() > 0
                 && lacksRoomForRecord(workspace, client == null ? "" : client.principal())) {
             throw TOO_MANY_RECORDS;
         }
@@ -142,7 +139,7 @@ public final class MemoryQuota {
         long share = Math.max(beyond, free) / (records.growthBytes() <= SMALL_RECORD_BYTES ? 1 : 2);
         // The note of a version may go as far again, or the last records to fit would never get theirs.
         // That is more than all workers can have written and not yet counted.
-        boolean isNote = records.growthBytes() <= VERSION_NOTE_BYTES;
+        boolean isNote = records.isNote();
         if (growth > 0 && ((!isNote && free < -beyond) || isOvershot(store, tableBytes, isNote ? 2 : 1))) {
             return true;
         }
@@ -151,7 +148,7 @@ public final class MemoryQuota {
                 && !makesRoom
                 && !recordReserve.take(
                         caller,
-                        records.growthBytes(),
+                        records.claimedBytes(),
                         left,
                         share,
                         memory.expiryClock().nowMillis());

@@ -6,7 +6,6 @@ import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Prepared;
@@ -144,7 +143,6 @@ class MemoryLimitTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "caps-and-shares-leak", failsWith = "keys beside records that grew")
     void recordsThatTheirCallerEnlargesKeepToItsShare() {
         int keys = keysThatFit("k");
         for (int number = 0; number < 2 * keys; number++) {
