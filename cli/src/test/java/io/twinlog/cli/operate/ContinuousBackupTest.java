@@ -117,6 +117,20 @@ class ContinuousBackupTest {
         return run(new RestoreCommand(), "--from " + backup() + " --until " + until + " " + arguments);
     }
 
+    private static Version putForAnHour(Twinlog db, String key) {
+        Steps steps = new Steps();
+        steps.put("users", row(key)).ttl(Duration.ofHours(1));
+        return db.run(steps).version();
+    }
+
+    private static long expiryTime(Twinlog db, String table) {
+        return db.tables().expiryTimeMillis(db.tables().schema().table(table));
+    }
+
+    private static long guestsMillisLeft(Twinlog db, String table) {
+        return db.get(table, Columns.with("k", "guest")).orElseThrow().getLong(Table.TTL) - expiryTime(db, table);
+    }
+
     private static void createCards(Twinlog db) {
         db.tables()
                 .create(TableBuilder.diskTable("cards")
@@ -261,9 +275,7 @@ class ContinuousBackupTest {
             }
             cluster.start();
             createTables(db);
-            Steps steps = new Steps();
-            steps.put("users", row("guest")).ttl(Duration.ofHours(1));
-            db.run(steps);
+            putForAnHour(db, "guest");
             long writtenBy = System.nanoTime();
             awaitBackup(db.reads().version());
             Thread.sleep(1500);
@@ -284,14 +296,9 @@ class ContinuousBackupTest {
                     .minusNanos(System.nanoTime() - writtenBy)
                     .toMillis();
             for (String name : List.of("by_time", "by_version", "single")) {
-                long deadline =
-                        db.get(name, Columns.with("k", "guest")).orElseThrow().getLong(Table.TTL);
+
                 // The time that a client can read is noted ten times a second.
-                assertThat(deadline
-                                - db.tables()
-                                        .expiryTimeMillis(db.tables().schema().table(name)))
-                        .as(name)
-                        .isBetween(leastLeft - 60_000, mostLeft + 500);
+                assertThat(guestsMillisLeft(db, name)).as(name).isBetween(leastLeft - 60_000, mostLeft + 500);
             }
         }
     }
@@ -332,9 +339,8 @@ class ContinuousBackupTest {
             db.put("again", Columns.with("k", "new"));
             assertThat(keys(db, "again")).containsExactly("ada", "guest", "new");
             assertThat(db.reads().list(Scan.of("again"))).allMatch(row -> row.getLong("tier") == 7);
-            long deadline =
-                    db.get("again", Columns.with("k", "guest")).orElseThrow().getLong(Table.TTL);
-            assertThat(deadline - db.tables().expiryTimeMillis(again)).isBetween(3_000_000L, 4_000_000L);
+
+            assertThat(guestsMillisLeft(db, "again")).isBetween(3_000_000L, 4_000_000L);
             await(() ->
                     cluster.status("n1").orElseThrow().get("backupAgeSeconds").size() == 2);
             String beside = "--connect " + cluster.node("n1").seat() + " --to " + folder.resolve("beside");
@@ -377,9 +383,7 @@ class ContinuousBackupTest {
             createTables(db);
             follow(cluster);
             awaitBackup(db.reads().version());
-            Steps steps = new Steps();
-            steps.put("users", row("guest")).ttl(Duration.ofHours(1));
-            db.run(steps);
+            putForAnHour(db, "guest");
             Version building = db.tables()
                     .startIndexAsync("users", new IndexDefinition("by_v", List.of("v"), true))
                     .join();
@@ -387,17 +391,16 @@ class ContinuousBackupTest {
             restore(building, "--data " + folder.resolve("data"));
 
             // The tables have stored a time that is an hour past the point, as those of a later full backup do.
-            long point = db.tables().expiryTimeMillis(db.tables().schema().table("users")) - 3_600_000;
+            long point = expiryTime(db, "users") - 3_600_000;
             try (RestoredTables tables = new RestoredTables(folder.resolve("data"));
                     TableRestore restore = new TableRestore(db, "again")) {
                 assertThat(restore.copy(tables, "users", point)).isOne();
             }
             Table again = db.tables().schema().table("again");
-            long deadline =
-                    db.get("again", Columns.with("k", "guest")).orElseThrow().getLong(Table.TTL);
+
             assertSoftly(all -> {
                 all.assertThat(again.index("by_v").map(Index::state)).contains(Index.State.READY);
-                all.assertThat(deadline - db.tables().expiryTimeMillis(again)).isGreaterThan(6_000_000);
+                all.assertThat(guestsMillisLeft(db, "again")).isGreaterThan(6_000_000);
             });
         }
     }
@@ -412,13 +415,11 @@ class ContinuousBackupTest {
             createTables(db);
             follow(cluster);
             awaitBackup(db.reads().version());
-            Steps steps = new Steps();
-            steps.put("users", row("guest")).ttl(Duration.ofHours(1));
-            point = db.run(steps).version();
+            point = putForAnHour(db, "guest");
             await(() -> Files.exists(backup().resolve(".clock")));
             Thread.sleep(5000);
             awaitBackup(point);
-            before = db.tables().expiryTimeMillis(db.tables().schema().table("users"));
+            before = expiryTime(db, "users");
             readAtNanos = System.nanoTime();
         }
         killFollowers();
@@ -427,13 +428,10 @@ class ContinuousBackupTest {
             restore(point, "--data " + restored.dataFolder("n1"));
             restored.start();
             restored.awaitReady();
-            Steps steps = new Steps();
-            steps.put("users", row("later")).ttl(Duration.ofHours(1));
-            db.run(steps);
+            putForAnHour(db, "later");
             long passedMillis =
                     Duration.ofNanos(System.nanoTime() - readAtNanos).toMillis();
-            assertThat(db.tables().expiryTimeMillis(db.tables().schema().table("users")))
-                    .isGreaterThan(before + passedMillis - 4500);
+            assertThat(expiryTime(db, "users")).isGreaterThan(before + passedMillis - 4500);
         }
     }
 

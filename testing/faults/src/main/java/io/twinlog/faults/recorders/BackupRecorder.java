@@ -12,10 +12,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Keeps a continuous backup, ends and restarts its process now and then, and at last restores tables from it. */
 final class BackupRecorder implements Recorder {
+    private static final Pattern OFFER = Pattern.compile("until (\\S+) to leave them out, or until (\\S+) to have");
     private static final int RANDOM_POINTS = 3;
     private static final int POINTS_AT_RESETS = 4;
     /** In commits of the counters, of which there are about a hundred a second. */
@@ -68,12 +71,26 @@ final class BackupRecorder implements Recorder {
             Operator.Exit exit = restore(commits.get(point), checker);
             if (isRightRefusal(exit.output(), commits, point, checker)) {
                 refused++;
+                restoreWhatItOffers(exit.output(), commits, point, checker);
             } else if (exit.code() != 0) {
                 problems.add("a restore to " + commits.get(point) + " failed: " + exit.output());
             }
         }
         return new Judgement(
                 "%d restarts, %d points restored, %d rightly refused".formatted(restarts, restored, refused), problems);
+    }
+
+    /** A reset may cost only its own last moment, so the points on either side must be exact. */
+    private void restoreWhatItOffers(String refusal, List<Version> commits, int point, CounterChecker checker) {
+        Matcher offer = OFFER.matcher(refusal);
+        for (String version : offer.find() ? List.of(offer.group(1), offer.group(2)) : List.<String>of()) {
+            Operator.Exit exit = restore(Version.parse(version), checker);
+            if (exit.code() != 0
+                    && (OFFER.matcher(exit.output()).find()
+                            || !isRightRefusal(exit.output(), commits, point, checker))) {
+                problems.add("a restore to " + version + ", which a refusal had offered, failed: " + exit.output());
+            }
+        }
     }
 
     /** Places in the list: some just before and after resets, and some anywhere. */
