@@ -8,6 +8,7 @@ import io.twinlog.protocol.Version;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.transactions.state.BackupProgress;
 import io.twinlog.transactions.state.ChangeLog;
 import io.twinlog.transactions.state.ChangePosition;
 import io.twinlog.transactions.state.DiskKeys;
@@ -29,18 +30,25 @@ import org.jspecify.annotations.Nullable;
  * last write to each row is what the tables hold in the end.
  */
 public final class ContinuousBackup {
+    private static final int PAGES_PER_REPORT = 10;
+
     private final SimulatedCluster cluster;
     private final Twinlog db;
-    private final BooleanSupplier mayHaveGaps;
+    private final BooleanSupplier dropsTables;
+    private final boolean hasShortRetention;
     private final Map<byte[], Optional<byte[]>> rows = new TreeMap<>(Arrays::compareUnsigned);
     private @Nullable ChangePosition position;
+    /** The cluster had its report by this version, so no later drop may cut a hole. */
+    private @Nullable Version knownFrom;
+
+    private int pages;
     private boolean stopped;
 
-    /** @param mayHaveGaps whether the retention is short or tables are dropped, since it makes no reports to the cluster */
-    public ContinuousBackup(SimulatedCluster cluster, BooleanSupplier mayHaveGaps) {
+    public ContinuousBackup(SimulatedCluster cluster, BooleanSupplier dropsTables, boolean hasShortRetention) {
+        this.dropsTables = dropsTables;
         this.cluster = cluster;
         this.db = cluster.connect();
-        this.mayHaveGaps = mayHaveGaps;
+        this.hasShortRetention = hasShortRetention;
         pollLater();
     }
 
@@ -64,6 +72,7 @@ public final class ContinuousBackup {
             RedoPage page = RedoPage.decode(encoded);
             if (!stopped) {
                 take(page);
+                report();
             }
             if (page.through().compareTo(until) >= 0) {
                 pollLater();
@@ -74,9 +83,10 @@ public final class ContinuousBackup {
     }
 
     private void take(RedoPage page) {
-        if (position == null || (page.isGap() && (mayHaveGaps.getAsBoolean() || isOfLaterEra(page.head(), position)))) {
+        if (position == null || (page.isGap() && (mayBeCutAfter(position) || isOfLaterEra(page.head(), position)))) {
             position = page.head();
             rows.clear();
+            knownFrom = null;
         } else if (!page.continues(position)) {
             throw new AssertionError("backup: the change log does not continue\nfrom " + position + " with " + page);
         }
@@ -89,6 +99,25 @@ public final class ContinuousBackup {
                 }
             }
         }
+    }
+
+    private void report() {
+        SimulatedNode leader = cluster.findLeader().orElse(null);
+        if (leader == null || position == null || pages++ % PAGES_PER_REPORT != 0) {
+            return;
+        }
+        ChangeLog log = leader.node().disk().changeLog();
+        Version stored = log.backups().followers().get(BackupProgress.UNNAMED);
+        if (knownFrom == null && stored != null && stored.compareTo(position.version()) <= 0) {
+            knownFrom = log.head().version();
+        }
+        var _ = leader.node().engine().reportBackup(new BackupProgress(position.version(), 0, 0));
+    }
+
+    private boolean mayBeCutAfter(ChangePosition place) {
+        return hasShortRetention
+                || (dropsTables.getAsBoolean()
+                        && (knownFrom == null || place.version().compareTo(knownFrom) < 0));
     }
 
     /** Disks that may have gone back begin a new log, in an epoch that comes from the wall clock. */

@@ -112,7 +112,7 @@ public final class SeededRun {
         linkedRows = hasLinkedRows(seed) ? new LinkedRows(cluster, bursts, dice.fork()) : null;
         backup = hasBackup(seed)
                 ? new ContinuousBackup(
-                        cluster, () -> churns || !changeRetention(seed).equals(ChangeRetention.DEFAULT))
+                        cluster, () -> churns, !changeRetention(seed).equals(ChangeRetention.DEFAULT))
                 : null;
     }
 
