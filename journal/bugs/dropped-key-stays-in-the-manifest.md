@@ -6,4 +6,3 @@
 - **Fix.** After it has merged a dropped table away, the store sets the manifest's size limit to zero for one flush, which begins a new one. RocksJava's builder lacks those two options, so its constructor is called by reflection.
 - **Test.** `DroppedTableTest.noFileKeepsOneOfItsKeys`
 - **Cost.** One more flush for each drop.
-- **Still open.** [The disk log keeps the table's writes](the-disk-log-keeps-dropped-rows.md).

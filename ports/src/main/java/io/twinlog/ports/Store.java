@@ -21,6 +21,11 @@ public interface Store {
     /** Lets the log's store keep later writes in files of feature level 5, until it is reopened or set aside. */
     default void useRedoLog() {}
 
+    /** Takes all that was deleted out of the files of the log's store. Gives false if that cannot be done now. */
+    default void scrub(Consumer<Boolean> done) {
+        done.accept(true);
+    }
+
     /** Reads see every write that had finished when they were asked for. They may finish in any order. */
     void get(List<byte[]> keys, Consumer<List<Optional<byte[]>>> done);
 

@@ -8,7 +8,6 @@ import static io.twinlog.cli.operate.Fixtures.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.cli.RestoreCommand;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Columns;
@@ -21,14 +20,12 @@ import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.admin.Operator;
-import io.twinlog.server.storage.Folders;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -179,24 +176,6 @@ class BackupTest {
             try (Twinlog db = connect(cluster)) {
                 assertThat(transactionsIn(db)).isEqualTo(20);
                 assertThat(commit(db, 20).epoch()).isGreaterThan(lastOfOld.epoch());
-            }
-        }
-    }
-
-    @Test
-    @KnownBug(journal = "the-disk-log-keeps-dropped-rows", failsWith = "files with the dropped row")
-    void noFileOfTheDiskLogKeepsADroppedRow() throws IOException {
-        String secret = UUID.randomUUID().toString();
-        try (LocalCluster cluster = LocalCluster.up(folder.resolve("live"), 1);
-                Twinlog db = connect(cluster)) {
-            createTables(db);
-            db.put("users", row(secret));
-            db.tables().drop("users");
-            cluster.stop("n1");
-            for (Path file : Folders.list(cluster.dataFolder("n1").resolve("log/current"))) {
-                assertThat(Files.readString(file, StandardCharsets.ISO_8859_1).contains(secret))
-                        .as("whether %s is among the files with the dropped row", file)
-                        .isFalse();
             }
         }
     }

@@ -85,6 +85,10 @@ final class DiskLog implements LogStorage {
         if (image.tail() == null) {
             LOG.debug("The disk log starts again from the tables");
             cut(image.applied(), LogKeys.ENTRIES_END);
+            if (image.applied().index() > image.logStart().index()) {
+                // The copy may be past a drop that this log never got.
+                store.scrub(_ -> {});
+            }
         }
     }
 
@@ -229,6 +233,23 @@ final class DiskLog implements LogStorage {
         if (cutAt.index() > start.index()) {
             LOG.debug("Truncating the disk log");
             cut(cutAt, LogKeys.entry(cutAt.index() + 1));
+        }
+    }
+
+    /** Cuts the log at a place that the tables have flushed, and tells whether the files have lost what came before. */
+    void eraseThrough(LogMark flushed, Consumer<Boolean> done) {
+        if (flushed.index() > start.index()) {
+            flushes.removeIf(earlier -> earlier.index() <= flushed.index());
+            cut(flushed, LogKeys.entry(flushed.index() + 1));
+        }
+        if (damaged.getAsBoolean()) {
+            done.accept(false);
+        } else {
+            store.scrub(isDone -> {
+                if (!closed) {
+                    done.accept(isDone);
+                }
+            });
         }
     }
 

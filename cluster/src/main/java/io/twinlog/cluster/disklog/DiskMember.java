@@ -2,6 +2,7 @@ package io.twinlog.cluster.disklog;
 
 import io.twinlog.cluster.DiskMachine;
 import io.twinlog.cluster.membership.ClusterContext;
+import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.RaftGroup;
 import io.twinlog.cluster.messages.BootstrapConfig;
 import io.twinlog.cluster.messages.Lineage;
@@ -9,6 +10,7 @@ import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Entry;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.RaftLog;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** This node's member of the disk group, from one reading of its stores until they are replaced. */
@@ -26,6 +28,7 @@ public final class DiskMember {
     private final DiskMachine machine;
     private final DiskLog log;
     private final Retention retention;
+    private final LogEraser eraser;
     private final long firstEpoch;
     private final boolean rebooted;
     private long gatheringUntil = Long.MIN_VALUE;
@@ -47,6 +50,7 @@ public final class DiskMember {
         RaftLog entries = image.log(bootstrapConfig);
         this.log =
                 new DiskLog(context, image, flushCounter, entries::commitIndex, this::touch, this::congested, damaged);
+        this.eraser = new LogEraser(context, tables, log);
         long appliedTerm = image.applied().position().term();
         Ballot ballot = image.ballot().term() < appliedTerm ? new Ballot(appliedTerm, null) : image.ballot();
         this.group = new RaftGroup(context, RaftGroup.DISK_EPOCH, self, ballot, entries, log);
@@ -135,6 +139,7 @@ public final class DiskMember {
                 }
                 log.releaseAcknowledgement();
             });
+            eraser.onApplied();
             // What did not fit into this write has waited already.
             gatheringUntil =
                     applied() < entries.commitIndex() ? Long.MIN_VALUE : context.now() + context.intervals.heartbeat();
@@ -162,6 +167,14 @@ public final class DiskMember {
             gathering = DiskTables.isEngineCommand(entry) && entry.sizeInBytes() <= LARGEST_GATHERED_BYTES;
         }
         return gathering;
+    }
+
+    void eraseDroppedRows(List<Peer> otherSeats) {
+        eraser.review(index -> index <= group.raft.durableIndex()
+                && otherSeats.stream()
+                        .allMatch(peer -> peer.heard()
+                                && peer.inOurCluster()
+                                && peer.report().disk().acknowledged() >= index));
     }
 
     void truncateLog(boolean someoneIsBehind) {

@@ -599,6 +599,7 @@ public final class DiskReplica {
                 || peers.expected().stream()
                         .anyMatch(peer -> peer.heard() && !peer.standing().diskCaughtUp()));
         if (!trust.inDoubt() && running.group.isSettledVoter() && running.group.caughtUp()) {
+            running.eraseDroppedRows(peers.expected());
             stores.discardSetAside();
             context.forgetForeseen();
             seenSeated.addAll(context.config().allSeats());

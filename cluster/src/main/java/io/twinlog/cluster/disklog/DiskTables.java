@@ -121,6 +121,7 @@ public final class DiskTables {
     private LogMark applied;
     private long writtenBytes;
     private long flushAtBytes;
+    private long lastDrop;
     private boolean closed;
 
     DiskTables(ClusterContext context, DiskMachine machine, DiskImage image, Header header) {
@@ -275,6 +276,24 @@ public final class DiskTables {
                 throw new UnreadableEntryException("disk", entry.index(), malformed);
             }
         }
+        for (WriteBatch.Change change : effects.changes()) {
+            if (change instanceof WriteBatch.DeleteRange range && range.from()[0] == StoreKeys.ROWS) {
+                lastDrop = applied.index();
+            }
+        }
+        write(effects, flush, written);
+    }
+
+    /** An entry by which the last table or index was dropped, or zero if none was since the start. */
+    long lastDrop() {
+        return lastDrop;
+    }
+
+    void flush(Consumer<LogMark> written) {
+        write(new WriteBatch(), true, written);
+    }
+
+    private void write(WriteBatch effects, boolean flush, Consumer<LogMark> written) {
         if (!header.equals(storedHeader)) {
             storedHeader = header;
             effects.put(HEADER, header.encode());

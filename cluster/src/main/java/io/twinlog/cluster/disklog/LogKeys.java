@@ -27,6 +27,9 @@ final class LogKeys {
      */
     static final byte[] SUSPECT = {0, 'o'};
 
+    /** Present until the {@link LogEraser} has done its work. */
+    static final byte[] HOLDS_DROPPED_ROWS = {0, 'x'};
+
     static final byte[] ENTRIES_START = {1};
     static final byte[] ENTRIES_END = {2};
 

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Range;
@@ -387,6 +388,48 @@ final class Database implements AutoCloseable {
             }
         } catch (RocksDBException e) {
             throw DamageException.from(e);
+        }
+    }
+
+    /** Only the writer may call it. Returns false if the redo log is standing in for a full disk. */
+    boolean blankRedoLog() throws IOException {
+        if (redo != null && reserve == null) {
+            try {
+                rocks.syncWal();
+            } catch (RocksDBException e) {
+                throw DamageException.from(e);
+            }
+            noteSynced(rocks.getLatestSequenceNumber());
+            redo.blank();
+        }
+        return reserve == null;
+    }
+
+    /** Moves the log's live values to new files, if there is ample room for that. Writes go on meanwhile. */
+    boolean rewriteLog(long freeBytes) {
+        try (FlushOptions flush = new FlushOptions();
+                CompactRangeOptions how = new CompactRangeOptions()) {
+            if (freeBytes
+                    < 2 * rocks.getLongProperty("rocksdb.total-blob-file-size")
+                            + 4 * options.options().writeBufferSize()) {
+                return false;
+            }
+            rocks.flush(flush.setWaitForFlush(true));
+            rocks.setOptions(RocksOptions.movingValuesInMerges(true));
+            try {
+                rocks.compactRange(
+                        rocks.getDefaultColumnFamily(),
+                        null,
+                        null,
+                        how.setBottommostLevelCompaction(
+                                CompactRangeOptions.BottommostLevelCompaction.kForceOptimized));
+            } finally {
+                rocks.setOptions(RocksOptions.movingValuesInMerges(false));
+            }
+            return true;
+        } catch (RocksDBException e) {
+            // A merge that fails also fails the next write, and is reported then.
+            return false;
         }
     }
 

@@ -70,10 +70,7 @@ final class RedoLog implements AutoCloseable {
         if (!Folders.exists(path)) {
             Path unfinished = database.resolve(FILE + ".new");
             try (RedoLog blank = new RedoLog(unfinished)) {
-                while (blank.position < FILE_BYTES) {
-                    blank.writeRecord();
-                }
-                blank.file.force(true);
+                blank.blank();
             }
             Folders.rename(unfinished, path);
         }
@@ -84,6 +81,19 @@ final class RedoLog implements AutoCloseable {
     void restart(long mark) {
         base = mark;
         position = 0;
+    }
+
+    /** Overwrites all earlier records. It must have taken none since its {@link #restart}. */
+    void blank() throws IOException {
+        long mark = base;
+        restart(NO_BASE);
+        content.truncate(0);
+        Arrays.fill(sectors.array(), (byte) 0);
+        while (position < FILE_BYTES) {
+            writeRecord();
+        }
+        file.force(true);
+        restart(mark);
     }
 
     /** Whether it is time to start again. The rest of the file is the reserve for a full disk. */

@@ -14,6 +14,7 @@ import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.MutableDBOptions;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
@@ -136,6 +137,13 @@ final class RocksOptions implements AutoCloseable {
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("this is another release of RocksJava", e);
         }
+    }
+
+    static MutableColumnFamilyOptions movingValuesInMerges(boolean wanted) {
+        return MutableColumnFamilyOptions.builder()
+                .setEnableBlobGarbageCollection(wanted)
+                .setBlobGarbageCollectionAgeCutoff(1)
+                .build();
     }
 
     Options options() {

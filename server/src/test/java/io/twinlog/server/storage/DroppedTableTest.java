@@ -66,8 +66,8 @@ class DroppedTableTest {
                 var _ = tables.<Store.Snapshot>await(tables.store::snapshot);
             }
             drop(tables, false);
-            List<byte[]> parts = tables.partsOf(
-                    tables.await(done -> tables.store.checkpointForBackup(true, FeatureLevel.HIGHEST, 0, done, Assertions::fail)));
+            List<byte[]> parts = tables.partsOf(tables.await(
+                    done -> tables.store.checkpointForBackup(true, FeatureLevel.HIGHEST, 0, done, Assertions::fail)));
             assertThat(parts.stream().mapToInt(part -> part.length).sum()).isLessThan(ROW_BYTES);
             assertThat(tables.get("z-kept")).contains("2");
 
@@ -116,6 +116,37 @@ class DroppedTableTest {
             }
         }
         assertThat(holders).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noFileOfTheLogKeepsAnEntryThatWasCut(boolean restarts) throws IOException {
+        String dropped = "q8Zr2LxV0mKe";
+        String kept = "k".repeat(200);
+        for (int start = 0; start < (restarts ? 2 : 1); start++) {
+            try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+                log.store.useRedoLog();
+                if (start == 0) {
+                    log.put("a-kept", kept, true);
+                    log.put("dropped", dropped.repeat(100), true);
+                }
+                if (start == 1 || !restarts) {
+                    drop(log, false);
+                    assertThat(log.<Boolean>await(log.store::scrub)).isTrue();
+                    log.put("z-later", "2", true);
+                }
+            }
+        }
+        for (Path file : Folders.list(data.resolve("log/current"))) {
+            assertThat(Files.readString(file, StandardCharsets.ISO_8859_1).contains(dropped))
+                    .as("%s has it", file)
+                    .isFalse();
+        }
+        try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            assertThat(List.of("a-kept", "z-later"))
+                    .map(key -> log.get(key).orElse(""))
+                    .containsExactly(kept, "2");
+        }
     }
 
     private long tableFileBytes() throws IOException {

@@ -1,16 +1,17 @@
 package io.twinlog.simulation.engine;
 
-import io.twinlog.client.Twinlog;
-import io.twinlog.transactions.state.RedoRecord;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Twinlog;
 import io.twinlog.client.Watch;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Version;
+import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.transactions.state.BackupProgress;
 import io.twinlog.transactions.state.RedoPage;
+import io.twinlog.transactions.state.RedoRecord;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -50,26 +51,59 @@ class DropsAndBackupsTest extends EngineScenario {
         assertThat(late.droppedAt()).contains(dropped);
     }
 
-@ParameterizedTest @ValueSource(booleans = {false, true})
-void aFollowerThatHasStoppedOpensThemToNobodyElse(boolean dropsTable) {
-Version start = await(increment(db, "a", DISK)).version();
-report("caller one", start);
-run(steps -> steps.put(DISK, id("secret").and("data", new byte[] {42})));
-Version dropped = await(dropsTable ? db.tables().dropAsync(DISK) : db.tables().changeAsync(DISK, TableChange.NONE.drop("data")));
-cluster.runFor(SECOND);
-assertThat(readAs("caller two", start, dropped)).isEmpty();
-report("caller two", start);
-assertThat(readAs("caller two", start, dropped)).isEmpty();
-assertThat(readAs("caller one", start, dropped)).hasSize(2);
-}
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFollowerThatHasStoppedOpensThemToNobodyElse(boolean dropsTable) {
+        Version start = await(increment(db, "a", DISK)).version();
+        report("caller one", start);
+        run(steps -> steps.put(DISK, id("secret").and("data", new byte[] {42})));
+        Version dropped = await(
+                dropsTable
+                        ? db.tables().dropAsync(DISK)
+                        : db.tables().changeAsync(DISK, TableChange.NONE.drop("data")));
+        cluster.runFor(SECOND);
+        assertThat(readAs("caller two", start, dropped)).isEmpty();
+        report("caller two", start);
+        assertThat(readAs("caller two", start, dropped)).isEmpty();
+        assertThat(readAs("caller one", start, dropped)).hasSize(2);
+    }
 
-private void report(String credential, Version followed) {
-assertThat(manager().node().engine().reportBackup(new BackupProgress(Map.of(BackupProgress.idOf(credential, 7), followed), 0, 0))).isTrue();
-cluster.runFor(SECOND);
-}
+    private void report(String credential, Version followed) {
+        assertThat(manager()
+                        .node()
+                        .engine()
+                        .reportBackup(new BackupProgress(Map.of(BackupProgress.idOf(credential, 7), followed), 0, 0)))
+                .isTrue();
+        cluster.runFor(SECOND);
+    }
 
-private List<RedoRecord> readAs(String credential, Version after, Version until) {
-Twinlog caller = cluster.connect(options -> options.token(credential));
-return RedoPage.decode(await(caller.readChangeLogAsync(after, until))).records();
-}
+    private List<RedoRecord> readAs(String credential, Version after, Version until) {
+        Twinlog caller = cluster.connect(options -> options.token(credential));
+        return RedoPage.decode(await(caller.readChangeLogAsync(after, until))).records();
+    }
+
+    @Test
+    void theDiskLogLosesADroppedTablesRowsOnceEverySeatHasPassedTheDrop() {
+        SimulatedNode away = follower();
+        run(steps -> steps.put(DISK, id("secret")));
+        away.kill();
+        await(db.tables().dropAsync(DISK));
+        cluster.runFor(70 * SECOND);
+        assertThat(logHasSecret(manager())).isTrue();
+        for (SimulatedNode node : cluster.nodes()) {
+            if (node.running()) {
+                node.kill();
+            }
+        }
+        cluster.nodes().forEach(SimulatedNode::start);
+        cluster.runFor(70 * SECOND);
+        assertThat(cluster.nodes()).noneMatch(DropsAndBackupsTest::logHasSecret);
+        reset();
+        await(increment(db, "a", MEMORY));
+    }
+
+    private static boolean logHasSecret(SimulatedNode node) {
+        return node.logDisk().rows().values().stream()
+                .anyMatch(entry -> new String(entry, StandardCharsets.ISO_8859_1).contains("secret"));
+    }
 }
