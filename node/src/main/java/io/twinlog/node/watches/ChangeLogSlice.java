@@ -210,7 +210,7 @@ final class ChangeLogSlice {
             Table table = schema.withId(writes.get(i).tableId);
             if (table != null
                     && Redaction.isNeededFor(table)
-                    && !callers.awaits(writes.get(i).commit.version())) {
+                    && !callers.mayHaveBegunBefore(writes.get(i).commit.version())) {
                 TableWrites.forEach(
                         rows.get(i).orElseThrow(),
                         new byte[0],

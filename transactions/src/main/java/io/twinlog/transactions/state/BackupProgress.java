@@ -14,10 +14,12 @@ import java.util.function.Predicate;
  * What backups have reported to the cluster. Each part is zero until one has.
  *
  * @param followers by the id of each continuous backup, the version up to which it needs no commit
+ * @param begun by the owner of some of those, the version at which its first began
  * @param fullMillis when the last full backup began
  * @param continuousMillis the time that a continuous backup has reached
  */
-public record BackupProgress(Map<Long, Version> followers, long fullMillis, long continuousMillis) {
+public record BackupProgress(
+        Map<Long, Version> followers, Map<Integer, Version> begun, long fullMillis, long continuousMillis) {
     public static final BackupProgress NONE = new BackupProgress(Map.of(), 0, 0);
 
     /** The id that all followers share below feature level 6. Any credential may be its owner. */
@@ -35,6 +37,17 @@ public record BackupProgress(Map<Long, Version> followers, long fullMillis, long
             sorted.values().remove(Collections.min(sorted.values()));
         }
         followers = Collections.unmodifiableMap(sorted);
+        Map<Integer, Version> owners = new TreeMap<>(begun);
+        owners.keySet()
+                .retainAll(sorted.keySet().stream()
+                        .filter(id -> id != UNNAMED)
+                        .map(BackupProgress::ownerOf)
+                        .toList());
+        begun = Collections.unmodifiableMap(owners);
+    }
+
+    public BackupProgress(Map<Long, Version> followers, long fullMillis, long continuousMillis) {
+        this(followers, Map.of(), fullMillis, continuousMillis);
     }
 
     public BackupProgress(Version followed, long fullMillis, long continuousMillis) {
@@ -51,14 +64,23 @@ public record BackupProgress(Map<Long, Version> followers, long fullMillis, long
         return LoggedCommit.checksum(name, 0, name.length);
     }
 
+    private static int ownerOf(long follower) {
+        return (int) (follower >> Integer.SIZE);
+    }
+
+    /** Several followers may share an id, so one can lack a commit that their entry has passed. */
+    public boolean mayHaveBegunBefore(Version commit) {
+        return followers.containsKey(UNNAMED) || begun.values().stream().anyMatch(since -> since.compareTo(commit) < 0);
+    }
+
     public BackupProgress of(String credential) {
         return ofOwnerOf(idOf(credential, 0));
     }
 
     private BackupProgress ofOwnerOf(long follower) {
         Map<Long, Version> own = new TreeMap<>(followers);
-        own.keySet().removeIf(id -> id != UNNAMED && (id ^ follower) >>> Integer.SIZE != 0);
-        return new BackupProgress(own, fullMillis, continuousMillis);
+        own.keySet().removeIf(id -> id != UNNAMED && ownerOf(id) != ownerOf(follower));
+        return new BackupProgress(own, begun, fullMillis, continuousMillis);
     }
 
     /** Whether some follower has yet to save the commit of this version. */
@@ -72,8 +94,11 @@ public record BackupProgress(Map<Long, Version> followers, long fullMillis, long
             all.remove(UNNAMED);
         }
         all.putAll(news.followers);
+        Map<Integer, Version> owners = new TreeMap<>(news.begun);
+        owners.putAll(begun);
         return new BackupProgress(
                 all,
+                owners,
                 news.fullMillis == 0 ? fullMillis : news.fullMillis,
                 news.continuousMillis == 0 ? continuousMillis : news.continuousMillis);
     }
@@ -86,13 +111,16 @@ public record BackupProgress(Map<Long, Version> followers, long fullMillis, long
                     .reduce(head, BinaryOperator.minBy(Version::compareTo));
             return version.compareTo(earliest) < 0 ? earliest : version;
         });
-        return new BackupProgress(raised, fullMillis, continuousMillis);
+        Map<Integer, Version> owners = new TreeMap<>();
+        raised.forEach((id, version) ->
+                owners.put(ownerOf(id), known.followers.containsKey(UNNAMED) ? Version.ZERO : version));
+        return new BackupProgress(raised, owners, fullMillis, continuousMillis);
     }
 
     BackupProgress withFollowersAt(Predicate<Version> kept) {
         Map<Long, Version> left = new TreeMap<>(followers);
         left.values().removeIf(kept.negate());
-        return new BackupProgress(left, fullMillis, continuousMillis);
+        return new BackupProgress(left, begun, fullMillis, continuousMillis);
     }
 
     ByteSink write(ByteSink out) {
@@ -102,6 +130,7 @@ public record BackupProgress(Map<Long, Version> followers, long fullMillis, long
             LIST_FOLLOWS.write(out);
             out.writeList(
                     followers.entrySet(), (follower, to) -> follower.getValue().write(to.writeLong(follower.getKey())));
+            out.writeList(begun.entrySet(), (owner, to) -> owner.getValue().write(to.writeInt(owner.getKey())));
         }
         return out.writeVarLong(fullMillis).writeVarLong(continuousMillis);
     }
@@ -112,6 +141,10 @@ public record BackupProgress(Map<Long, Version> followers, long fullMillis, long
         for (int left = unnamed.equals(LIST_FOLLOWS) ? in.readVarInt() : 0; left > 0; left--) {
             followers.put(in.readLong(), Version.read(in));
         }
-        return new BackupProgress(followers, in.readVarLong(), in.readVarLong());
+        Map<Integer, Version> begun = new TreeMap<>();
+        for (int left = unnamed.equals(LIST_FOLLOWS) ? in.readVarInt() : 0; left > 0; left--) {
+            begun.put(in.readInt(), Version.read(in));
+        }
+        return new BackupProgress(followers, begun, in.readVarLong(), in.readVarLong());
     }
 }

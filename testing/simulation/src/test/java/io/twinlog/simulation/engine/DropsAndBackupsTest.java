@@ -25,14 +25,12 @@ class DropsAndBackupsTest extends EngineScenario {
     void aDroppedColumnsValuesGoOnlyToABackupThatHadBegun(boolean hadBegun) {
         Version start = await(increment(db, "a", DISK)).version();
         if (hadBegun) {
-            assertThat(manager().node().engine().reportBackup(new BackupProgress(start, 0, 0)))
-                    .isTrue();
+            report("", start);
         }
         run(steps -> steps.put(DISK, id("secret").and("data", new byte[] {42})));
         Version dropped = await(db.tables().changeAsync(DISK, TableChange.NONE.drop("data")));
         cluster.runFor(SECOND);
-        assertThat(manager().node().engine().reportBackup(new BackupProgress(start, 0, 0)))
-                .isTrue();
+        report("", start);
         cluster.runFor(SECOND);
         assertThat(RedoPage.decode(await(db.readChangeLogAsync(start, dropped))).records())
                 .hasSize(hadBegun ? 2 : 0);
@@ -68,11 +66,24 @@ class DropsAndBackupsTest extends EngineScenario {
         assertThat(readAs("caller one", start, dropped)).hasSize(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDroppedColumnCutsNoHoleInAFollowerThatSharesItsId(boolean isNamed) {
+        long shared = isNamed ? BackupProgress.idOf("caller one", 0) : BackupProgress.UNNAMED;
+        Version start = await(increment(db, "a", DISK)).version();
+        report(shared, start);
+        run(steps -> steps.put(DISK, id("secret").and("data", new byte[] {42})));
+        Version dropped = await(db.tables().changeAsync(DISK, TableChange.NONE.drop("data")));
+        report(shared, dropped);
+        assertThat(readAs("caller one", start, dropped)).hasSize(2);
+    }
+
     private void report(String credential, Version followed) {
-        assertThat(manager()
-                        .node()
-                        .engine()
-                        .reportBackup(new BackupProgress(Map.of(BackupProgress.idOf(credential, 7), followed), 0, 0)))
+        report(BackupProgress.idOf(credential, 7L), followed);
+    }
+
+    private void report(long follower, Version followed) {
+        assertThat(manager().node().engine().reportBackup(new BackupProgress(Map.of(follower, followed), 0, 0)))
                 .isTrue();
         cluster.runFor(SECOND);
     }
