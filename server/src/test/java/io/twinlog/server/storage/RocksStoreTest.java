@@ -7,6 +7,7 @@ import io.twinlog.ports.Store;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.StoredRow;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,6 +48,22 @@ class RocksStoreTest {
             assertThat(List.of("a", "b", "c", "d").stream().map(disk::get))
                     .containsExactly(Optional.of("1"), Optional.empty(), Optional.of("3"), Optional.of(""));
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aBatchLeavesTheHeapOnceItIsWritten(StoreKind kind) throws IOException {
+        try (DrivenStore disk = new DrivenStore(data, kind)) {
+            WeakReference<byte[]> value = writeAValue(disk);
+            System.gc();
+            assertThat(value.get()).isNull();
+        }
+    }
+
+    private static WeakReference<byte[]> writeAValue(DrivenStore disk) {
+        byte[] value = bytes("1");
+        disk.write(new WriteBatch().put(bytes("a"), value), true);
+        return new WeakReference<>(value);
     }
 
     @Test
