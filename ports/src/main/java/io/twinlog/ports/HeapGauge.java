@@ -20,4 +20,9 @@ public interface HeapGauge {
 
     /** Whether a collection leaves no room for one more large run. Finding that out may take a collection. */
     boolean isNearlyFull();
+
+    /** Whether it would not be nearly full with so much more in it. That may take a collection too. */
+    default boolean hasRoomFor(long bytes) {
+        return !isNearlyFull();
+    }
 }

@@ -387,7 +387,11 @@ final class CallRunner {
         // A disk commit's result is counted with the commit.
         if (result.size() > allowance && !onDisk && !worker.parked.mayAnswer(call, result.size())) {
             workspace.discard();
-        } else if (answers == null || tools.writing == null) {
+            return true;
+        } else if (!onDisk) {
+            place.checkRoomForCopies(call, workspace, result.size());
+        }
+        if (answers == null || tools.writing == null) {
             answerAtOnce(call, tools.memory, null);
         } else if (workspace instanceof LockingWorkspace locking) {
             LockingWorkspace.noteDiskWrite(frame, onDisk);

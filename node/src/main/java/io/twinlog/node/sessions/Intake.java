@@ -219,8 +219,7 @@ final class Intake {
                 }
             }
             if (call != null && !isShed(call, nowNanos)) {
-                call.large |=
-                        call.encoded.hasProgram() && programOf(call.encoded) == largeProgram && !call.holdsAPlace();
+                call.large |= isLikelyLarge(call);
                 if (isNew && !call.mayHaveRun && session.link().hasLookUps()) {
                     // This call would overtake those that were sent again before it.
                     putBack(call);
@@ -235,6 +234,14 @@ final class Intake {
             share.charge(1);
         }
         return null;
+    }
+
+    /** A call is not taken for large if that would get it refused. */
+    private boolean isLikelyLarge(Call call) {
+        return call.encoded.hasProgram()
+                && programOf(call.encoded) == largeProgram
+                && !call.holdsAPlace()
+                && place.hasRoomBesideDiskLog(call, 0);
     }
 
     private ArrayDeque<Call> toTakeAgain() {
@@ -348,7 +355,7 @@ final class Intake {
         }
         if (call.large && !worker.parked.mayRunLarge(call)) {
             return false;
-        } else if (call.encoded.bytes() > Call.SMALL_BYTES && findsHeapFull(call)) {
+        } else if (call.large && findsHeapFull(call)) {
             refuse(call, HeapMeter.NEARLY_FULL);
             return false;
         }
@@ -369,7 +376,9 @@ final class Intake {
 
     /** A call that may have run is looked up first, and comes here again if it has not. */
     private boolean findsHeapFull(Call call) {
-        return !call.mayHaveRun && place.heap.isNearlyFull();
+        return !call.mayHaveRun
+                && ((call.encoded.bytes() > Call.SMALL_BYTES && place.heap.isNearlyFull())
+                        || !place.hasRoomBesideDiskLog(call, 0));
     }
 
     /** Returns true if the call is sound and runs here. Otherwise it has been refused, or has gone to the loop. */

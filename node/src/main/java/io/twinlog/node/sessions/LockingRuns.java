@@ -135,6 +135,7 @@ final class LockingRuns {
 
     private boolean commitOnDisk(Call call, LockingWorkspace run, ByteSink result, Answers answers) {
         LockingTransaction transaction = Objects.requireNonNull(call.transaction);
+        place.checkRoomForCopies(call, run, result.size());
         MemoryQuota.Reserved reserved = manager.room().reserve(run);
         if (!manager.locks().startCommitting(transaction.owner)) {
             manager.room().release(reserved);

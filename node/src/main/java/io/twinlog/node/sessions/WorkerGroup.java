@@ -8,16 +8,25 @@ import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
 import io.twinlog.transactions.admission.BulkLimiter;
 import io.twinlog.transactions.admission.HeapBudget;
+import io.twinlog.transactions.admission.HeapMeter;
 import io.twinlog.transactions.admission.LoopTime;
 import io.twinlog.transactions.commit.Counters;
 import io.twinlog.transactions.commit.Safepoint;
 import io.twinlog.transactions.diskrows.DiskRows;
 import io.twinlog.transactions.execute.Programs;
+import io.twinlog.transactions.execute.Workspace;
+import io.twinlog.transactions.execute.WritingWorkspace;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** What a node's workers share with each other and with the loop. The loop alone changes it. */
 public final class WorkerGroup {
+    /** From this size, a run's writes and results are let through only if the heap really has room for their copies. */
+    private static final long HEAVY_RUN_BYTES = 2 << 20;
+
+    /** So many more copies of them exist at once on the way through the logs and to the client. */
+    private static final int LATER_COPIES = 2;
+
     final Clock clock;
     final HeapGauge heap;
     final Threads threads;
@@ -142,5 +151,20 @@ public final class WorkerGroup {
         schemaFeed.advanceTo(committed);
         plainSchemaFeed.advanceTo(committed);
         schema = committed;
+    }
+
+    /** Throws while the run can still be refused. */
+    void checkRoomForCopies(Call call, Workspace run, int resultBytes) {
+        long written = run instanceof WritingWorkspace writing && call.commits() ? writing.writeBytes() : 0;
+        long bytes = written + resultBytes;
+        if (bytes >= HEAVY_RUN_BYTES && !hasRoomBesideDiskLog(call, LATER_COPIES * bytes)) {
+            throw HeapMeter.NEARLY_FULL;
+        }
+    }
+
+    /** The commits in the disk log will be copied again when they are applied, and can no longer be refused. */
+    boolean hasRoomBesideDiskLog(Call call, long bytes) {
+        long wanted = bytes + budget.diskLog().admittedWeight() - (call.diskPass == null ? 0 : call.diskPass.weight());
+        return wanted < HEAVY_RUN_BYTES || call.session.isOwn() || heap.hasRoomFor(wanted);
     }
 }

@@ -34,6 +34,7 @@ final class JavaHeap implements HeapGauge {
     private final Runtime runtime = Runtime.getRuntime();
     private volatile boolean nearlyFull;
     private volatile long restUntilNanos = System.nanoTime();
+    private long freeAfterCollection = Long.MAX_VALUE;
 
     @Override
     public long allocatedBytes() {
@@ -45,13 +46,31 @@ final class JavaHeap implements HeapGauge {
         return (nearlyFull || freeBytes() < COLLECT_BELOW_BYTES) && review();
     }
 
-    private synchronized boolean review() {
+    @Override
+    public synchronized boolean hasRoomFor(long bytes) {
+        if (freeBytes() >= bytes + COLLECT_BELOW_BYTES) {
+            return true;
+        }
+        long wanted = bytes + NEEDED_BYTES;
+        return (freeAfterCollection >= wanted || hasRested()) && collectAndMeasure() >= wanted;
+    }
+
+    private boolean hasRested() {
+        return System.nanoTime() - restUntilNanos >= 0;
+    }
+
+    private long collectAndMeasure() {
         long start = System.nanoTime();
-        if (nearlyFull ? start - restUntilNanos >= 0 : freeBytes() < COLLECT_BELOW_BYTES) {
-            collect();
-            long free = freeBytes();
-            long end = System.nanoTime();
-            restUntilNanos = end + RESTS_PER_COLLECTION * (end - start);
+        collect();
+        freeAfterCollection = freeBytes();
+        long end = System.nanoTime();
+        restUntilNanos = end + RESTS_PER_COLLECTION * (end - start);
+        return freeAfterCollection;
+    }
+
+    private synchronized boolean review() {
+        if (nearlyFull ? hasRested() : freeBytes() < COLLECT_BELOW_BYTES) {
+            long free = collectAndMeasure();
             if (!nearlyFull && free < NEEDED_BYTES) {
                 LOG.warn("Only {} MiB of the heap are free, so large calls are refused for now", free >> 20);
             }

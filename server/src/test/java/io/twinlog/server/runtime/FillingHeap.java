@@ -21,6 +21,11 @@ public final class FillingHeap {
         }
         assertThat(heap.allocatedBytes()).isGreaterThan(1000 << 20);
 
+        assertThat(heap.hasRoomFor(20 << 20)).as("room for a little").isTrue();
+        assertThat(heap.hasRoomFor(90 << 20))
+                .as("room for nearly all that is free")
+                .isFalse();
+
         while (!heap.isNearlyFull()) {
             replace(kept, Integer.MAX_VALUE);
         }

@@ -77,6 +77,10 @@ public final class AdmissionQueue {
         return new Caller();
     }
 
+    public synchronized long admittedWeight() {
+        return admittedWeight;
+    }
+
     public synchronized boolean hasWaiters() {
         return !waiting.isEmpty();
     }

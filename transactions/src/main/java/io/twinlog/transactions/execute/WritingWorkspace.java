@@ -123,4 +123,9 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     private static long footprint(int keyLength, int valueLength) {
         return valueLength == Writes.NONE ? 0 : (long) keyLength + valueLength + ROW_OVERHEAD;
     }
+
+    /** Of the old rows and the new. */
+    public final long writeBytes() {
+        return writeBytes;
+    }
 }

@@ -38,6 +38,7 @@ class HeapGuardsTest extends EngineScenario {
     private long allocated;
     private long bytesPerReading;
     private boolean nearlyFull;
+    private long roomBytes = Long.MAX_VALUE;
 
     @BeforeEach
     void fitGauges() {
@@ -52,6 +53,11 @@ class HeapGuardsTest extends EngineScenario {
                     @Override
                     public boolean isNearlyFull() {
                         return nearlyFull;
+                    }
+
+                    @Override
+                    public boolean hasRoomFor(long bytes) {
+                        return !nearlyFull && bytes <= roomBytes;
                     }
                 }));
         reset();
@@ -104,6 +110,27 @@ class HeapGuardsTest extends EngineScenario {
         assertThat(await(db.reads().getAsync(MEMORY, id("undone")))).isEmpty();
         await(client.runAsync(gets, Arguments.none()));
         assertThat(count(MEMORY, "a")).isEqualTo(1);
+    }
+
+    @Test
+    void aLargeCommitIsRefusedUnlessItsCopiesFitBesideThoseOfAStalledDiskLog() {
+        Twinlog client = connectWithoutRetries();
+        roomBytes = 10 * MEGABYTE;
+        assertFails(client.runAsync(writes(DISK, 6)), ErrorCode.OVERLOADED, FULL);
+
+        hangFlushes(900 * MILLISECOND);
+        var stalled = db.runAsync(writes(DISK, 3));
+        assertWaits(stalled);
+        assertFails(client.runAsync(writes(3)), ErrorCode.OVERLOADED, FULL);
+        roomBytes = 5 * MEGABYTE;
+        assertFails(client.runAsync(writes(1)), ErrorCode.OVERLOADED, FULL);
+        await(increment(client, "light", MEMORY));
+        await(stalled);
+        roomBytes = 10 * MEGABYTE;
+        await(client.runAsync(writes(3)));
+
+        assertThat(List.of(count(MEMORY, "a"), count(DISK, "a"))).containsOnly(1L);
+        assertNothingIsLocked();
     }
 
     @Test
