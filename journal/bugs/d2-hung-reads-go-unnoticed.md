@@ -5,4 +5,4 @@
 - **Cause.** `DiskMember.stalled` watched only writes.
 - **Fix.** A store tells how long its oldest read has been running. Past ten times the limit for a flush, the disk counts as stalled, and the lead moves.
 - **Test.** `FailingDisksTest.aLeaderWhoseReadsHangIsReplaced`
-- **Cost.** A single scan that takes ten seconds also moves the lead.
+- **Cost.** At first [a single scan of ten seconds](a-long-scan-moves-the-lead.md) also moved the lead.

@@ -21,13 +21,8 @@ final class Completions {
         Runnable perform() throws IOException;
     }
 
-    private static final class Read {
-        /** Zero until a thread takes it. */
-        volatile long begunAt;
-    }
-
     /** Those that have not ended, in the order in which they begin. */
-    private final SequencedSet<Read> reads = new LinkedHashSet<>();
+    private final SequencedSet<TimedRead> reads = new LinkedHashSet<>();
 
     private final Executor loop;
     private final BiConsumer<Fault, String> faults;
@@ -71,26 +66,32 @@ final class Completions {
 
     void submitRead(Executor threads, Work work) {
         if (readable()) {
-            Read read = new Read();
+            TimedRead read = new TimedRead();
             reads.add(read);
             threads.execute(() -> {
-                read.begunAt = System.nanoTime();
+                read.begin(System.nanoTime());
                 run(work, read);
             });
         }
     }
 
     /** Time in the queue does not count, since that comes from the load and not from the disk. */
-    long slowestReadNanos() {
-        long begunAt = reads.isEmpty() ? 0 : reads.getFirst().begunAt;
-        return begunAt == 0 ? 0 : System.nanoTime() - begunAt;
+    long slowestReadNanos(long now) {
+        long slowest = 0;
+        for (TimedRead read : reads) {
+            slowest = Math.max(slowest, read.waitedNanos(now));
+            if (!read.isLong()) {
+                break;
+            }
+        }
+        return slowest;
     }
 
     private boolean readable() {
         return !unreadable && !(failed && superseded);
     }
 
-    private void run(Work work, @Nullable Read read) {
+    private void run(Work work, @Nullable TimedRead read) {
         try {
             Runnable result = work.perform();
             loop.execute(() -> {
