@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import java.util.List;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Set;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A CORE client that has reconnected makes its consumers again, once, and hears no refusal. So one that cannot have its exclusive
- * queue yet is made all the same, and gets no message until its connection owns the queue.
+ * queue yet is made all the same, and is kept off the queue, and out of a cluster's routing, until its connection owns it.
  */
 final class ReturningOwners implements Interceptor {
     @FunctionalInterface
@@ -42,6 +43,7 @@ final class ReturningOwners implements Interceptor {
     private final Cache<RemotingConnection, Set<SimpleString>> formerQueues =
             Caffeine.newBuilder().weakKeys().build();
     private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
+private final Set<ServerConsumer> aside = ConcurrentHashMap.newKeySet();
 
     ReturningOwners(ActiveMQServer server) {
         this.server = server;
@@ -80,6 +82,41 @@ final class ReturningOwners implements Interceptor {
         return !waiters.isEmpty() && waiters.contains(Waiter.of(consumer));
     }
 
+    /** If this returns true, the caller must throw, which keeps Artemis from telling its cluster of the new consumer. */
+    synchronized boolean setAside(ServerConsumer consumer) {
+        if (consumer.isBrowseOnly() || !waits(consumer)) {
+            return false;
+        }
+        // The queue still counts as used.
+        consumer.getQueue().getConsumersRefCount().increment();
+        consumer.getQueue().removeConsumer(consumer);
+        return aside.add(consumer);
+    }
+
+    /** Call it also before a consumer closes, since Artemis then undoes all of this. */
+    void putBack(ServerConsumer consumer) {
+        Queue queue = consumer.getQueue();
+        synchronized (consumer) {
+            if (!aside.remove(consumer)) {
+                return;
+            }
+            try {
+                synchronized (queue) {
+                    int most = queue.getMaxConsumers();
+                    queue.setMaxConsumer(Queue.MAX_CONSUMERS_UNLIMITED);
+                    queue.addConsumer(consumer);
+                    queue.setMaxConsumer(most);
+                    queue.getConsumersRefCount().decrement();
+                }
+                Redistribution.end(queue);
+                Redistribution.announce(server, consumer);
+            } catch (Exception failure) {
+                throw new IllegalStateException(failure);
+            }
+        }
+        queue.deliverAsync();
+    }
+
     private void tryLater(Waiter waiter, RemotingConnection connection, Claim claim, long pause) {
         var unused = new CompletableFuture<Boolean>()
                 .completeOnTimeout(true, ThreadLocalRandom.current().nextLong(pause / 2, pause), TimeUnit.MILLISECONDS)
@@ -92,19 +129,18 @@ final class ReturningOwners implements Interceptor {
     }
 
     private void endWait(Waiter waiter, RemotingConnection connection, Claim claim) throws ActiveMQException {
-        Queue queue = server.locateQueue(waiter.queue);
-        if (queue != null
-                && queue.getConsumers().stream()
-                        .anyMatch(any -> any instanceof ServerConsumer its
-                                && Waiter.of(its).equals(waiter))) {
-            claim.own();
-            waiters.remove(waiter);
-            queue.resetAllIterators();
-            queue.deliverAsync();
+if (!consumersOf(waiter).isEmpty()) {
+claim.own();
+synchronized (this) { waiters.remove(waiter); }
+consumersOf(waiter).forEach(this::putBack);
         } else if (connection.isDestroyed()) {
             waiters.remove(waiter);
         } else {
             throw new ActiveMQException("its consumer may be yet to come");
         }
     }
+
+private List<ServerConsumer> consumersOf(Waiter waiter) {
+return aside.stream().filter(consumer -> Waiter.of(consumer).equals(waiter)).toList();
+}
 }

@@ -55,6 +55,7 @@ final class SharedQueues implements AutoCloseable {
     private final ActiveMQServer server;
     private final QueueCopies copies;
     private final Declarers declarers;
+private final Redistribution redistribution;
     private final Rights.Topics topics;
     private final Permissions addresses;
     private final Queues queues;
@@ -97,6 +98,7 @@ final class SharedQueues implements AutoCloseable {
         this.shared = new JournalMap(server, "twinlog.queues.shared");
         this.outlived = new JournalMap(server, "twinlog.queues.outlived");
         this.resumed = new JournalMap(server, "twinlog.queues.resumed");
+this.redistribution = new Redistribution(server, name -> shared.get(name) != null);
     }
 
     void onActive() {
@@ -105,28 +107,9 @@ final class SharedQueues implements AutoCloseable {
             outlived.load();
             resumed.load();
             traffic.notePreparedTransactions();
-            server.getManagementService().addNotificationListener(this::onNotification);
+            server.getManagementService().addNotificationListener(redistribution);
             server.getRemotingService().addIncomingInterceptor(returning);
             queues.start();
-        }
-    }
-
-    /** In an Artemis cluster, a copy catches messages that would have gone to the broker where the queue was declared. */
-    private void onNotification(Notification news) {
-        if (news.getType() == CoreNotificationType.CONSUMER_CREATED) {
-            SimpleString name = news.getProperties().getSimpleStringProperty(ManagementHelper.HDR_ROUTING_NAME);
-            Queue copy = name == null || shared.get(name.toString()) == null ? null : server.locateQueue(name);
-            if (copy != null
-                    && copy.getConsumerCount() == 0
-                    // Its messages would stay, and be passed on again after each restart.
-                    && !copy.isNonDestructive()
-                    && news.getProperties().getIntProperty(ManagementHelper.HDR_DISTANCE) > 0) {
-                copy.addRedistributor(Math.max(
-                        0,
-                        server.getAddressSettingsRepository()
-                                .getMatch(copy.getAddress().toString())
-                                .getRedistributionDelay()));
-            }
         }
     }
 
@@ -189,9 +172,29 @@ final class SharedQueues implements AutoCloseable {
                 .toJSON();
     }
 
-    /** A subscriber that finds its queue declares nothing, although this copy may be one that waits to be deleted or replaced. */
     void onNewConsumer(ServerConsumer consumer) throws ActiveMQException {
-        Queue queue = consumer.getQueue();
+        try {
+            admit(consumer);
+        } catch (ActiveMQException refusal) {
+            try {
+                // Artemis would keep it on the queue until its session ends.
+                Redistribution.announce(server, consumer);
+                consumer.close(false);
+            } catch (Exception failure) {
+                refusal.addSuppressed(failure);
+            }
+            throw refusal;
+        }
+        Redistribution.end(consumer.getQueue());
+        if (returning.setAside(consumer)) {
+            redistribution.consider(consumer.getQueueName().toString());
+            throw new ActiveMQIllegalStateException("a consumer that has reconnected waits for " + consumer.getQueueName());
+        }
+    }
+
+    /** A subscriber that finds its queue declares nothing, although this copy may be one that waits to be deleted or replaced. */
+    private void admit(ServerConsumer consumer) throws ActiveMQException {
+Queue queue = consumer.getQueue();
         traffic.requireOpen(queue);
         ServerSession session = server.getSessionByID(consumer.getSessionID());
         if (consumer.isBrowseOnly()
@@ -378,6 +381,7 @@ final class SharedQueues implements AutoCloseable {
             }
         }
         outlived.remove(name);
+redistribution.consider(name);
     }
 
     private boolean isEndedBy(Queues.Entry deletion, Queue queue) {

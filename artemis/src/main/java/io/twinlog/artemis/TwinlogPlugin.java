@@ -222,6 +222,11 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     }
 
     @Override
+    public void beforeCloseConsumer(ServerConsumer consumer, boolean failed) throws ActiveMQException {
+        withQueues(queues -> queues.returning.putBack(consumer));
+    }
+
+    @Override
     public boolean canAccept(ServerConsumer consumer, MessageReference reference) {
         Store open = store;
         return open == null

@@ -450,8 +450,8 @@ class SharedQueuesTest {
         assertThatThrownBy(() -> patiently(() -> former.createConsumer("app.passed")))
                 .isInstanceOf(ActiveMQSecurityException.class);
 
-        former.close();
-        west.server().locateQueue("app.passed").deleteAllReferences();
+        assertThat(west.server().locateQueue("app.passed").getConsumerCount()).isZero();
+west.server().locateQueue("app.passed").deleteAllReferences();
         awaitOnWest("app.passed", queue -> queue.getAddress().toString().equals("jobs.next"));
     }
 

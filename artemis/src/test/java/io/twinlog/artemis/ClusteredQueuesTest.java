@@ -1,0 +1,145 @@
+package io.twinlog.artemis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.twinlog.artemis.Fleet.patiently;
+import static io.twinlog.artemis.Fleet.await;
+import org.apache.activemq.artemis.core.client.impl.ClientSessionInternal;
+import org.apache.activemq.artemis.api.core.client.FailoverEventType;
+import io.twinlog.artemis.Fleet.Artemis;
+import java.util.concurrent.CompletableFuture;
+import org.apache.activemq.artemis.core.server.cluster.RemoteQueueBinding;
+import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.api.core.ActiveMQException;
+import org.apache.activemq.artemis.api.core.ActiveMQNotConnectedException;
+import org.apache.activemq.artemis.core.client.impl.ClientSessionFactoryImpl;
+import org.apache.activemq.artemis.api.core.RoutingType;
+import org.apache.activemq.artemis.api.core.QueueConfiguration;
+import org.apache.activemq.artemis.api.core.client.ClientMessage;
+import org.apache.activemq.artemis.api.core.client.ClientProducer;
+import org.apache.activemq.artemis.api.core.client.ClientConsumer;
+import org.apache.activemq.artemis.api.core.client.ClientSession;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterAll;
+import java.util.List;
+import java.nio.file.Path;
+
+/** Where the messages of shared queues go in a cluster of Artemis's own. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ClusteredQueuesTest {
+    private static Fleet fleet;
+    private static Artemis east;
+    private static Artemis west;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        fleet = new Fleet(folder);
+        List<Artemis> pair = fleet.startPair("east", "west");
+        east = pair.get(0);
+        west = pair.get(1);
+    }
+
+    @AfterAll
+    static void stop() throws Exception {
+        fleet.stop();
+    }
+
+    @Test
+    void aFormerOwnerDrawsNoMessagesWhileItWaits() throws Exception {
+        String name = "jobs.single";
+        ClientSession former = fleet.session(east, "office").start();
+        share(former, QueueConfiguration.of(name).setRoutingType(RoutingType.ANYCAST).setExclusive(true));
+        ClientConsumer waiting = onceFree(former, name);
+        var link = (ClientSessionFactoryImpl) former.getSessionFactory();
+        link.setReconnectAttempts(5);
+        CompletableFuture<Boolean> mayReturn = new CompletableFuture<>();
+        link.addFailoverListener(event -> {
+            if (event == FailoverEventType.FAILURE_DETECTED) {
+                mayReturn.join();
+            }
+        });
+        east.server().getSessionByID(((ClientSessionInternal) former).getName()).getRemotingConnection().fail(new ActiveMQNotConnectedException());
+        ClientSession standby = fleet.session(west, "office").start();
+        ClientConsumer owner = onceFree(standby, name);
+        await(() -> east.server().locateQueue(name).getConsumerCount() == 0);
+        mayReturn.complete(true);
+        await(() -> east.server().locateQueue(name).getConsumerCount() == 1);
+
+        for (Artemis broker : List.of(east, east, west, west)) {
+            send(broker, name, "for the standby");
+            assertThat(take(owner)).isEqualTo("for the standby");
+        }
+        standby.close();
+        standby.getSessionFactory().close();
+        send(west, name, "for the first");
+        assertThat(take(waiting)).isEqualTo("for the first");
+    }
+
+    @Test
+    void anExclusiveCopyThatHasPassedMessagesOnServesItsNextOwner() throws Exception {
+        String name = "jobs.turns";
+        patiently(() -> east.server().createQueue(QueueConfiguration.of(name).setRoutingType(RoutingType.ANYCAST).setExclusive(true), true));
+        awaitCopies(name);
+        for (List<Artemis> way : List.of(List.of(east, west), List.of(west, east))) {
+            send(way.get(0), name, "job");
+            ClientSession owner = fleet.session(way.get(1), "office").start();
+            assertThat(take(onceFree(owner, name))).isEqualTo("job");
+            owner.close();
+            owner.getSessionFactory().close();
+        }
+    }
+
+    @Test
+    void aCopyWhoseConsumerLeavesPassesItsMessagesOn() throws Exception {
+        ClientSession leaver = fleet.session(west, "office");
+        share(leaver, QueueConfiguration.of("app.left").setAddress("jobs.left"));
+        leaver.createConsumer("app.left");
+        send(west, "jobs.left", "left behind");
+        ClientConsumer other = fleet.session(east, "office").start().createConsumer("app.left");
+        await(() -> consumersBeyond(west, "app.left") == 1);
+
+        leaver.close();
+
+        assertThat(take(other)).isEqualTo("left behind");
+    }
+
+    private static int consumersBeyond(Artemis broker, String name) {
+        return broker.server().getPostOffice().getAllBindings()
+                .filter(any -> any.getRoutingName().toString().equals(name))
+                .mapToInt(any -> any instanceof RemoteQueueBinding peer ? peer.consumerCount() : 0)
+                .sum();
+    }
+
+    private static ClientConsumer onceFree(ClientSession session, String queue) throws Exception {
+        while (true) {
+            try {
+                return patiently(() -> session.createConsumer(queue));
+            } catch (ActiveMQSecurityException owned) {
+                Thread.sleep(50);
+            }
+        }
+    }
+
+    private static void share(ClientSession session, QueueConfiguration queue) throws Exception {
+        patiently(() -> Fleet.declare(session, queue));
+        awaitCopies(queue.getName().toString());
+    }
+
+    private static void awaitCopies(String name) {
+        await(() -> east.queuesKnownAs(name) == 2 && west.queuesKnownAs(name) == 2);
+    }
+
+    private static void send(Artemis broker, String address, String text) throws Exception {
+        try (ClientSession session = fleet.session(broker, "office"); ClientProducer producer = session.createProducer(address)) {
+            producer.send(session.createMessage(true).putStringProperty("text", text));
+        }
+    }
+
+    private static String take(ClientConsumer consumer) throws ActiveMQException {
+        ClientMessage message = consumer.receive(Fleet.PATIENCE.toMillis());
+        assertThat(message).as("the next message").isNotNull();
+        return message.acknowledge().getStringProperty("text");
+    }
+}
