@@ -1,11 +1,20 @@
-# A new durable subscription gets a deleted one's backlog
+# A new durable subscription got a deleted one's backlog
 
-**Open.** Found by an independent test of the fixes to shared queues.
+**Found by** an independent test of the fixes to shared queues.
 
-**How it shows.** A subscription is deleted and made again on one broker. It gets messages from before the deletion, and from the time between.
+**How it showed.** In an Artemis cluster, a subscription was deleted and made again on one broker. It got messages from before the deletion, and from the time between.
 
-**Cause.** Another broker keeps its copy while that holds a message, takes it for the new queue, and [passes its messages on](a-copy-strands-a-subscribers-messages.md). That fix stays, since without it a subscriber misses acknowledged messages.
+**Cause.** Another broker kept its copy while that held a message, took it for the new queue, and [passed its messages on](a-copy-strands-a-subscribers-messages.md).
 
-**Options.** Stop routing to a deleted copy, and pass on only what came after the new declaration. This has not been tried.
+**Fix.** A row of `mqtt_queues` counts its deletions, so even a broker that was down can tell a successor. `OldBacklogs` then moves the copy's earlier messages to `$twinlog-deleted.NAME`, and destroys none.
+A copy with no consumer is paused from its broker's start, or from the end of a peer's queue, until its row has been read.
 
-**Test.** None yet. It was shown on two clustered brokers.
+| other option | why not |
+| --- | --- |
+| Disable the deleted copy | Artemis still chooses it, and drops the successor's messages |
+| Pass on only the later messages | Artemis's own redistributor takes no filter |
+| A random mark for each declaration | After a restore, every copy would seem to have a successor |
+
+**Cost.** A column, a write to the journal for each copy, and a queue for the operator to delete. A paused copy passes nothing on during an outage. A broker of 0.6.0 erases the count.
+
+**Tests.** In `ClusteredQueuesTest`: `aNewSubscriptionGetsNothingOfADeletedOne` and `aRestartLeavesTheBacklogOfASubscriptionThatWasOnceDeleted`.

@@ -8,6 +8,6 @@
 
 **Fix.** A subscriber of an outage overrules only a deletion, which loses no message. One whose queue is known to await another definition is refused in an outage.
 
-**Cost.** A broker that is cut off cannot order its subscriber and a change elsewhere. It takes a declaration for the later of the two, and a deletion for the earlier, so a subscription may have to be deleted again.
+**Cost.** A broker that is cut off cannot order its subscriber and a change elsewhere. It takes a declaration for the later of the two. A deletion [goes by the clocks](a-returning-broker-undoes-a-later-deletion.md).
 
 **Test.** `SharedQueuesTest.aSubscriberOfAnOutageUndoesNoLaterDeclaration`.

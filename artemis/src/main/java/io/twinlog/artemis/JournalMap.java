@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import java.util.Set;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,7 +33,11 @@ final class JournalMap {
         return values.get(key);
     }
 
-    synchronized void put(String key, String value) {
+    Set<String> keys() {
+return Set.copyOf(values.keySet());
+}
+
+synchronized void put(String key, String value) {
         if (!value.equals(values.get(key))) {
             write(() -> server.getStorageManager().storeKeyValuePair(new PersistedKeyValuePair(name, key, value)));
             values.put(key, value);

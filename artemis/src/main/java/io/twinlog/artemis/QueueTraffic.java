@@ -197,12 +197,12 @@ final class QueueTraffic {
 
     /** It looks at each place before the one that a message moves on to. */
     private static void requireUnused(Queue queue, Entrance entrance) {
-        PageSubscription pages = queue.getPageSubscription();
+        
         if (queue.getConsumerCount() > 0
                 || entrance.hadSubscriber
                 || queue.getMessageCount() > 0
                 || !entrance.expected.isEmpty()
-                || (pages != null && (pages.isStorePaging() || pages.isCounterPending()))
+                || mayHavePages(queue)
                 || !queue.getScheduledMessages().isEmpty()
                 || countWithArrivals(queue) > 0) {
             throw new IllegalStateException("it was deleted or declared anew, and stays as it is here until it has no"
@@ -210,7 +210,12 @@ final class QueueTraffic {
         }
     }
 
-    private static long countWithArrivals(Queue queue) {
+    static boolean mayHavePages(Queue queue) {
+PageSubscription pages = queue.getPageSubscription();
+return pages != null && (pages.isStorePaging() || pages.isCounterPending());
+}
+
+private static long countWithArrivals(Queue queue) {
         queue.flushIntermediateReferences();
         synchronized (queue) {
             return queue.getMessageCount();

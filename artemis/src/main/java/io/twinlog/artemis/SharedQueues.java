@@ -1,5 +1,8 @@
 package io.twinlog.artemis;
 
+import java.util.stream.Stream;
+import org.apache.activemq.artemis.core.server.cluster.RemoteQueueBinding;
+import org.apache.activemq.artemis.core.postoffice.Binding;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.twinlog.broker.Broker;
@@ -55,6 +58,7 @@ final class SharedQueues implements AutoCloseable {
     private final ActiveMQServer server;
     private final QueueCopies copies;
     private final Declarers declarers;
+private final OldBacklogs backlogs;
 private final Redistribution redistribution;
     private final Rights.Topics topics;
     private final Permissions addresses;
@@ -72,6 +76,9 @@ private final Redistribution redistribution;
 
     /** The definitions of subscriptions that got a consumer while Twinlog could not be asked whether they had ended. */
     private final JournalMap resumed;
+
+/** When each of those got its latest consumer. */
+private final JournalMap resumedAt;
 
     /** The queues that wait to give way to another definition. */
     private final Set<String> toReplace = ConcurrentHashMap.newKeySet();
@@ -98,6 +105,8 @@ private final Redistribution redistribution;
         this.shared = new JournalMap(server, "twinlog.queues.shared");
         this.outlived = new JournalMap(server, "twinlog.queues.outlived");
         this.resumed = new JournalMap(server, "twinlog.queues.resumed");
+this.resumedAt = new JournalMap(server, "twinlog.queues.resumedAt");
+this.backlogs = new OldBacklogs(server);
 this.redistribution = new Redistribution(server, name -> shared.get(name) != null);
     }
 
@@ -106,6 +115,9 @@ this.redistribution = new Redistribution(server, name -> shared.get(name) != nul
             shared.load();
             outlived.load();
             resumed.load();
+resumedAt.load();
+backlogs.load();
+Stream.concat(shared.keys().stream(), outlived.keys().stream()).forEach(name -> clusteredCopy(name).ifPresent(backlogs::onStart));
             traffic.notePreparedTransactions();
             server.getManagementService().addNotificationListener(redistribution);
             server.getRemotingService().addIncomingInterceptor(returning);
@@ -113,7 +125,38 @@ this.redistribution = new Redistribution(server, name -> shared.get(name) != nul
         }
     }
 
-    /** A session has the right to an action, which follows unless this throws. */
+    void onAdded(Binding binding) {
+if (binding instanceof RemoteQueueBinding peer) {
+String name = peer.getRoutingName().toString();
+clusteredCopy(name).ifPresent(copy -> {
+backlogs.onQueueElsewhere(copy, peer);
+queues.onChange(name);
+});
+}
+}
+
+void onRemoved(Binding binding) {
+String name = binding.getRoutingName().toString();
+if (binding instanceof RemoteQueueBinding) {
+clusteredCopy(name).ifPresent(copy -> {
+backlogs.onEndElsewhere(copy);
+queues.onChange(name);
+});
+} else if (binding.getBindable() instanceof Queue queue) {
+backlogs.forget(queue);
+}
+}
+
+private Optional<Queue> clusteredCopy(String name) {
+return Optional.ofNullable(server.locateQueue(name)).filter(this::isClusteredCopy);
+}
+
+/** Whether it is a subscription's copy whose messages could pass to another broker. */
+private boolean isClusteredCopy(Queue queue) {
+return server.getConfiguration().isClustered() && isSubscription(queue) && isCopy(queue) && !queue.isConfigurationManaged() && !queue.isNonDestructive();
+}
+
+/** A session has the right to an action, which follows unless this throws. */
     void onAllowed(SecurityAuth session, CheckType action, SimpleString name) throws ActiveMQException {
         if (action == CheckType.CREATE_DURABLE_QUEUE || action == CheckType.CREATE_NON_DURABLE_QUEUE) {
             DECLARING.set(new Declaration(session, name));
@@ -197,19 +240,25 @@ this.redistribution = new Redistribution(server, name -> shared.get(name) != nul
 Queue queue = consumer.getQueue();
         traffic.requireOpen(queue);
         ServerSession session = server.getSessionByID(consumer.getSessionID());
-        if (consumer.isBrowseOnly()
-                || session == null
-                || !isSubscription(queue)
-                || !isDeclared(queue)
-                || isMqtt(session)) {
-            return;
-        }
+        if (consumer.isBrowseOnly() || !isSubscription(queue)) {
+return;
+} else if (session == null || !isDeclared(queue) || isMqtt(session)) {
+if (isClusteredCopy(queue)) { backlogs.resume(queue); }
+return;
+}
         String name = queue.getName().toString();
         String own = definitionOf(queue.getQueueConfiguration());
         try {
             Optional<Queues.Entry> entry = twinlog.await(() -> queues.read(name));
             String other = Objects.requireNonNullElse(definitionIn(entry), own);
-            if (isOutdated(queue, entry) && (isOn(queue.getAddress(), other) || mayOverrule(session, queue, other))) {
+            boolean overrules = isOutdated(queue, entry) && (isOn(queue.getAddress(), other) || mayOverrule(session, queue, other));
+long deletions = entry.map(Queues.Entry::deletions).orElse(0L);
+if (!overrules && backlogs.hasSuccessor(queue, deletions)) {
+queues.onChange(name);
+} else if (isClusteredCopy(queue)) {
+backlogs.keep(queue, deletions);
+}
+if (overrules) {
                 twinlog.await(() ->
                         queues.redeclare(name, other, own, userOf(session)).thenApply(done -> true));
                 shared.put(name, own);
@@ -220,7 +269,9 @@ Queue queue = consumer.getQueue();
             if (toReplace.contains(name)) {
                 throw new ActiveMQIllegalStateException(outage.getMessage());
             }
-            resumed.put(name, own);
+            resumedAt.put(name, Long.toString(System.currentTimeMillis()));
+resumed.put(name, own);
+clusteredCopy(name).ifPresent(backlogs::onSubscriberInAnOutage);
             queues.onChange(name);
         }
         traffic.noteSubscriber(queue);
@@ -281,7 +332,8 @@ Queue queue = consumer.getQueue();
             await(() -> queues.delete(name, definition, address.toString()));
         }
         resumed.remove(name);
-        shared.remove(name);
+resumedAt.remove(name);
+shared.remove(name);
     }
 
     /** Twinlog is asked about a queue that this broker has yet to compare with its definition. */
@@ -334,17 +386,25 @@ Queue queue = consumer.getQueue();
         Queue before = server.locateQueue(name);
         Optional.ofNullable(before).ifPresent(traffic::forgetSubscribers);
         String wanted = resumed.get(name);
+long asked = backlogs.now();
         Optional<Queues.Entry> entry = queues.read(name).join();
         String definition = definitionIn(entry);
-        if (wanted != null) {
+        long deletions = entry.map(Queues.Entry::deletions).orElse(0L);
+if (wanted != null) {
+String came = resumedAt.get(name);
             // Another definition may be later than the subscriber, and have subscribers of its own.
-            if (before != null && entry.isPresent() && definition == null) {
+            if (before != null && entry.isPresent() && definition == null && (came == null || !queues.wasDeletedAfter(name, Long.parseLong(came)))) {
+clusteredCopy(name).ifPresent(copy -> backlogs.keep(copy, deletions));
                 queues.declare(name, wanted, Declarers.UNKNOWN).join();
                 definition = wanted;
             }
             resumed.remove(name);
-        }
-        boolean differs = before != null && !standsFor(before, definition);
+resumedAt.remove(name);
+}
+if (before != null) {
+sortBacklog(before, entry, definition, asked);
+}
+boolean differs = before != null && !standsFor(before, definition);
         if (before != null && !Objects.equals(definition, shared.get(name)) && isCopy(before)) {
             outlived.put(name, before.getID().toString());
         }
@@ -378,13 +438,24 @@ Queue queue = consumer.getQueue();
                 copies.make(queue, mayReplace);
                 toReplace.remove(name);
                 shared.put(name, definition);
+clusteredCopy(name).filter(made -> !made.equals(before)).ifPresent(made -> backlogs.keep(made, deletions));
             }
         }
         outlived.remove(name);
 redistribution.consider(name);
     }
 
-    private boolean isEndedBy(Queues.Entry deletion, Queue queue) {
+    private void sortBacklog(Queue queue, Optional<Queues.Entry> entry, @Nullable String definition, long asked) throws Exception {
+if (entry.isEmpty() || !isClusteredCopy(queue) || !isDeclared(queue) || !traffic.exists(queue)) {
+backlogs.forget(queue);
+} else if (definition != null && isOn(queue.getAddress(), definition)) {
+backlogs.onDeclared(queue, entry.get().deletions(), asked);
+} else {
+backlogs.onDeleted(queue, asked);
+}
+}
+
+private boolean isEndedBy(Queues.Entry deletion, Queue queue) {
         String address = deletion.deletedFrom();
         return address == null || address.equals(queue.getAddress().toString()) || isCopy(queue);
     }

@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import org.apache.activemq.artemis.core.postoffice.Binding;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.mqtt.MqttDecoder;
@@ -276,7 +277,17 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
         withQueues(queues -> queues.beforeCreate(queue));
     }
 
-    private interface QueueHook {
+    @Override
+public void afterAddBinding(Binding binding) throws ActiveMQException {
+withQueues(queues -> queues.onAdded(binding));
+}
+
+@Override
+public void afterRemoveBinding(Binding binding, Transaction transaction, boolean deleteData) throws ActiveMQException {
+withQueues(queues -> queues.onRemoved(binding));
+}
+
+private interface QueueHook {
         void run(SharedQueues queues) throws ActiveMQException;
     }
 

@@ -1,5 +1,8 @@
 package io.twinlog.artemis;
 
+import java.util.UUID;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static io.twinlog.artemis.Fleet.patiently;
 import static io.twinlog.artemis.Fleet.await;
@@ -105,7 +108,55 @@ class ClusteredQueuesTest {
         assertThat(take(other)).isEqualTo("left behind");
     }
 
-    private static int consumersBeyond(Artemis broker, String name) {
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void aNewSubscriptionGetsNothingOfADeletedOne(boolean whileDown) throws Exception {
+String name = "app.again." + whileDown;
+String topic = "jobs.again." + whileDown;
+QueueConfiguration subscription = QueueConfiguration.of(name).setAddress(topic);
+ClientSession subscriber = fleet.session(east, "office").start();
+share(subscriber, subscription);
+send(west, topic, "old");
+
+if (whileDown) { west.server().stop(); }
+Fleet.delete(subscriber, name);
+patiently(() -> Fleet.declare(subscriber, subscription));
+if (whileDown) {
+west.server().start();
+} else {
+awaitWest();
+}
+send(west, topic, "new");
+
+assertThat(take(subscriber.createConsumer(name))).isEqualTo("new");
+await(() -> west.server().locateQueue("$twinlog-deleted." + name).getMessageCount() == 1);
+}
+
+@Test
+void aRestartLeavesTheBacklogOfASubscriptionThatWasOnceDeleted() throws Exception {
+QueueConfiguration subscription = QueueConfiguration.of("app.kept").setAddress("jobs.kept");
+ClientSession subscriber = fleet.session(east, "office").start();
+share(subscriber, subscription);
+Fleet.delete(subscriber, "app.kept");
+share(subscriber, subscription);
+send(west, "jobs.kept", "kept");
+
+west.server().stop();
+west.server().start();
+
+assertThat(take(subscriber.createConsumer("app.kept"))).isEqualTo("kept");
+}
+
+/** Until it has dealt with every change so far. The first mark may be anywhere in a listing. */
+private static void awaitWest() throws Exception {
+for (int i = 0; i < 2; i++) {
+String mark = "jobs." + UUID.randomUUID();
+patiently(() -> east.server().createQueue(QueueConfiguration.of(mark), true));
+awaitCopies(mark);
+}
+}
+
+private static int consumersBeyond(Artemis broker, String name) {
         return broker.server().getPostOffice().getAllBindings()
                 .filter(any -> any.getRoutingName().toString().equals(name))
                 .mapToInt(any -> any instanceof RemoteQueueBinding peer ? peer.consumerCount() : 0)
@@ -124,7 +175,7 @@ class ClusteredQueuesTest {
 
     private static void share(ClientSession session, QueueConfiguration queue) throws Exception {
         patiently(() -> Fleet.declare(session, queue));
-        awaitCopies(queue.getName().toString());
+        awaitWest();
     }
 
     private static void awaitCopies(String name) {

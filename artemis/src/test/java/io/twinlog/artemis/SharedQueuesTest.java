@@ -299,9 +299,31 @@ class SharedQueuesTest {
                 "jobs.ring", queue -> queue.getRingSize() < 0 && !queue.isPurgeOnNoConsumers() && queue.isEnabled());
     }
 
-    @Test
-    void aSubscriberOfAnOutageUndoesNoLaterDeclaration() throws Exception {
-        share(QueueConfiguration.of("app.orders").setAddress("jobs.old"));
+@Test
+void aSubscriberOfAnOutageUndoesNoLaterDeclaration() throws Exception {
+subscribeInAnOutageAndStopWest("app.orders");
+delete(operator, "app.orders");
+patiently(() -> Fleet.declare(operator, QueueConfiguration.of("app.orders").setAddress("jobs.new")));
+
+west.server().start();
+
+awaitOnWest("app.orders", queue -> queue.getAddress().toString().equals("jobs.new"));
+}
+
+@Test
+void aSubscriberOfAnOutageUndoesNoLaterDeletion() throws Exception {
+subscribeInAnOutageAndStopWest("app.ended");
+delete(operator, "app.ended");
+
+west.server().start();
+awaitWest();
+
+await(() -> west.server().locateQueue("app.ended") == null);
+assertThat(east.server().locateQueue("app.ended")).isNull();
+}
+
+private static void subscribeInAnOutageAndStopWest(String name) throws Exception {
+share(QueueConfiguration.of(name).setAddress("jobs.old"));
         ClientSession subscriber = fleet.session(west, "office");
         FutureTask<Boolean> stop = new FutureTask<>(() -> {
             west.server().stop();
@@ -309,21 +331,14 @@ class SharedQueuesTest {
         });
         fleet.cluster.pause("n1");
         try {
-            subscriber.createConsumer("app.orders").close();
+            subscriber.createConsumer(name).close();
             new Thread(stop).start();
             await(() -> west.server().getState() == ActiveMQServer.SERVER_STATE.STOPPED);
         } finally {
             fleet.cluster.resume("n1");
         }
-        stop.get();
-        delete(operator, "app.orders");
-        patiently(() ->
-                Fleet.declare(operator, QueueConfiguration.of("app.orders").setAddress("jobs.new")));
-
-        west.server().start();
-
-        awaitOnWest("app.orders", queue -> queue.getAddress().toString().equals("jobs.new"));
-    }
+stop.get();
+}
 
     @Test
     void anOwnerThatReconnectsKeepsItsQueue() throws Exception {

@@ -1,5 +1,9 @@
 package io.twinlog.broker;
 
+import io.twinlog.protocol.Table;
+import io.twinlog.client.RowStep;
+import static io.twinlog.protocol.ColumnType.INT64;
+import static io.twinlog.client.Terms.sum;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.Terms.any;
@@ -58,16 +62,17 @@ public final class Queues implements AutoCloseable {
     }
 
     /**
-     * A broker of 0.6.0 writes neither a user nor an address.
+     * A broker of 0.6.0 writes only the definition.
      *
      * @param definition null if the queue was deleted
      * @param user the one that declared it, or null for an operator
      * @param deletedFrom the address that a deleted queue had
+     * @param deletions how often the name has been deleted, which tells a queue from a successor with the same definition
      */
     public record Entry(
             @Nullable String definition,
             @Nullable String user,
-            @Nullable String deletedFrom) {}
+            @Nullable String deletedFrom, long deletions) {}
 
     /** The connection that asks to own a queue. */
     public record Applicant(@Nullable String user, String address, Listener listener) {}
@@ -110,7 +115,7 @@ public final class Queues implements AutoCloseable {
                 .thenCompose(created -> BrokerTables.addColumns(
                         db,
                         tableOf(tables),
-                        TableChange.NONE.add("user", STRING).add("deletedFrom", STRING)))
+                        TableChange.NONE.add("user", STRING).add("deletedFrom", STRING).add("deletedAt", INT64).add("deletions", INT64)))
                 .thenCompose(created -> ownersIn(db, tables, "").createTablesAsync());
     }
 
@@ -130,11 +135,14 @@ public final class Queues implements AutoCloseable {
 
     /** Gives the definition that the row had. */
     private static Expression put(Steps steps, String table, Expression queue, Expression definition, Expression user) {
-        return steps.put(
-                        table, with("name", queue).and("definition", definition).and("user", user))
-                .quiet()
-                .column("definition");
-    }
+        return count(steps, table, queue, 0, steps.put(table, with("name", queue).and("definition", definition).and("user", user)));
+}
+
+/** Carries the count of deletions over a put. Gives the definition that the row had. */
+private static Expression count(Steps steps, String table, Expression queue, long more, RowStep put) {
+steps.update(table, with("name", queue).and("deletions", sum(put.quiet().column("deletions"), value(more)))).quiet();
+return put.column("definition");
+}
 
     private static void requireNoneBut(Expression expected, Steps steps, Expression former) {
         steps.when(not(any(equal(former, NULL), equal(former, expected))), () -> steps.abort(DIFFERS));
@@ -200,10 +208,8 @@ public final class Queues implements AutoCloseable {
     /** It fails with {@link Denied} if the queue has another definition. */
     public CompletableFuture<?> delete(String queue, @Nullable String definition, String address) {
         Steps steps = new Steps();
-        Expression former = steps.put(table, with("name", queue).and("deletedFrom", address))
-                .ttl(DELETION_IS_KEPT)
-                .quiet()
-                .column("definition");
+        RowStep put = steps.put(table, with("name", queue).and("deletedFrom", address).and("deletedAt", System.currentTimeMillis())).ttl(DELETION_IS_KEPT);
+Expression former = count(steps, table, value(queue), 1, put);
         requireNoneBut(value(Rows.valueOf(definition)), steps, former);
         return broker.db().runAsync(steps).exceptionallyCompose(Queues::explain);
     }
@@ -222,8 +228,22 @@ public final class Queues implements AutoCloseable {
                 .reads()
                 .getAsync(table, with("name", queue))
                 .thenApply(found -> found.map(row -> new Entry(
-                        Rows.text(row, "definition"), Rows.text(row, "user"), Rows.text(row, "deletedFrom"))));
-    }
+                        Rows.text(row, "definition"), Rows.text(row, "user"), Rows.text(row, "deletedFrom"), Rows.has(row, "deletions") ? row.getLong("deletions") : 0)));
+}
+
+/**
+     * Whether the queue was surely deleted after this time of the caller's clock. It blocks. Two clocks must say so, since the deleter's
+     * may be wrong, and the cluster's stands still while all its machines are down.
+     */
+public boolean wasDeletedAfter(String queue, long millis) {
+Twinlog db = broker.db();
+long age = System.currentTimeMillis() - millis;
+return db.reads().getAsync(table, with("name", queue)).join()
+ .filter(row -> Rows.has(row, "deletedAt") && row.getLong("deletedAt") > millis)
+ .filter(row -> row.table().expires() && !row.isNull(Table.TTL))
+ .filter(row -> row.getLong(Table.TTL) - DELETION_IS_KEPT.toMillis() > db.tables().expiryTimeMillis(row.table()) - age)
+ .isPresent();
+}
 
     private void catchUp() {
         if (!attempt("Queues cannot be shared", this::open)) {
