@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.Logins;
 import io.twinlog.broker.policy.Rights;
@@ -19,7 +20,7 @@ record Declarers(ActiveMQServer server, Logins logins) {
      *
      * @param user null for an operator
      */
-    boolean mayDelete(@Nullable String user, Queue queue) {
+    boolean mayDelete(@Nullable String user, QueueConfiguration queue) {
         if (user == null || !server.getSecurityStore().isSecurityEnabled()) {
             return true;
         } else if (user.equals(UNKNOWN)) {
@@ -33,7 +34,7 @@ record Declarers(ActiveMQServer server, Logins logins) {
         }
     }
 
-    private boolean mayDelete(Rights rights, Queue queue) {
+    private boolean mayDelete(Rights rights, QueueConfiguration queue) {
         CheckType deletion = queue.isDurable() ? CheckType.DELETE_DURABLE_QUEUE : CheckType.DELETE_NON_DURABLE_QUEUE;
         var settings = server.getSecurityRepository();
         String address = queue.getAddress().toString();

@@ -84,7 +84,10 @@ final class QueueTraffic {
             for (Queue queue : sharedQueuesOf(route)) {
                 enter(queue, message, route);
             }
-            Long gap = lastGap.getIfPresent(CompositeAddress.extractAddressName(route.getAddress(message)));
+            if (route.getQueueCount() == 0 && route.getRoutingType() == RoutingType.ANYCAST) {
+requireNoNamesake(route.getAddress(message));
+}
+Long gap = lastGap.getIfPresent(CompositeAddress.extractAddressName(route.getAddress(message)));
             if (gap != null && gap > ended) {
                 throw new ActiveMQIllegalStateException("a queue of this address was being replaced. Send it again");
             }
@@ -95,7 +98,15 @@ final class QueueTraffic {
         }
     }
 
-    /**
+    /** Artemis makes no queue for an address if another's has that name, and would drop the message. */
+private void requireNoNamesake(SimpleString address) throws ActiveMQException {
+Queue namesake = CompositeAddress.isFullyQualified(address) ? null : server.locateQueue(address);
+if (namesake != null && !namesake.getAddress().equals(address) && entrances.get(namesake).isPresent()) {
+throw new ActiveMQNonExistentQueueException("the queue " + address + " is on another address");
+}
+}
+
+/**
      * A lone send with a duplicate ID gets a transaction of Artemis's own, and the ID is in the cache until that rolls back.
      * Artemis does not end it after a plugin's refusal.
      */

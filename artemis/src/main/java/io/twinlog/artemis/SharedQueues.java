@@ -80,7 +80,10 @@ private final Redistribution redistribution;
 /** When each of those got its latest consumer. */
 private final JournalMap resumedAt;
 
-    /** The queues that wait to give way to another definition. */
+    /** The queues that a definition was not allowed to replace. They keep their names, since Artemis deletes an idle one and makes it again. */
+private final JournalMap defended;
+
+/** The queues that wait to give way to another definition. */
     private final Set<String> toReplace = ConcurrentHashMap.newKeySet();
 
     /** The shared queues of each address that is being removed. */
@@ -106,6 +109,7 @@ private final JournalMap resumedAt;
         this.outlived = new JournalMap(server, "twinlog.queues.outlived");
         this.resumed = new JournalMap(server, "twinlog.queues.resumed");
 this.resumedAt = new JournalMap(server, "twinlog.queues.resumedAt");
+this.defended = new JournalMap(server, "twinlog.queues.defended");
 this.backlogs = new OldBacklogs(server);
 this.redistribution = new Redistribution(server, name -> shared.get(name) != null);
     }
@@ -116,6 +120,7 @@ this.redistribution = new Redistribution(server, name -> shared.get(name) != nul
             outlived.load();
             resumed.load();
 resumedAt.load();
+defended.load();
 backlogs.load();
 Stream.concat(shared.keys().stream(), outlived.keys().stream()).forEach(name -> clusteredCopy(name).ifPresent(backlogs::onStart));
             traffic.notePreparedTransactions();
@@ -409,7 +414,7 @@ boolean differs = before != null && !standsFor(before, definition);
             outlived.put(name, before.getID().toString());
         }
         String declarer = entry.map(Queues.Entry::user).orElse(null);
-        Predicate<Queue> mayReplace = queue -> isCopy(queue) || declarers.mayDelete(declarer, queue);
+        Predicate<Queue> mayReplace = queue -> isCopy(queue) || mayTakeName(declarer, queue.getQueueConfiguration());
         if (before != null
                 && differs
                 && definition != null
@@ -420,6 +425,7 @@ boolean differs = before != null && !standsFor(before, definition);
         }
         if (definition == null) {
             shared.remove(name);
+defended.remove(name);
             if (entry.isPresent() && before != null && isDeclared(before) && isEndedBy(entry.get(), before)) {
                 copies.destroy(before);
             }
@@ -435,7 +441,12 @@ boolean differs = before != null && !standsFor(before, definition);
             if (before != null && differs && isOfMqtt(before)) {
                 throw new IllegalStateException("an MQTT subscription has its name");
             } else if (covers(queue.getAddress())) {
-                copies.make(queue, mayReplace);
+                String former = before == null ? defended.get(name) : null;
+if (former != null && !isOn(queue.getAddress(), former) && !mayTakeName(declarer, QueueConfiguration.fromJSON(former))) {
+throw new ActiveMQSecurityException("a queue that its declarer may not delete had its name");
+}
+copies.make(queue, mayReplace);
+defended.remove(name);
                 toReplace.remove(name);
                 shared.put(name, definition);
 clusteredCopy(name).filter(made -> !made.equals(before)).ifPresent(made -> backlogs.keep(made, deletions));
@@ -445,7 +456,15 @@ clusteredCopy(name).filter(made -> !made.equals(before)).ifPresent(made -> backl
 redistribution.consider(name);
     }
 
-    private void sortBacklog(Queue queue, Optional<Queues.Entry> entry, @Nullable String definition, long asked) throws Exception {
+    private boolean mayTakeName(@Nullable String declarer, QueueConfiguration holder) {
+boolean may = declarers.mayDelete(declarer, holder);
+if (!may && holder.isAutoCreated()) {
+defended.put(holder.getName().toString(), definitionOf(holder));
+}
+return may;
+}
+
+private void sortBacklog(Queue queue, Optional<Queues.Entry> entry, @Nullable String definition, long asked) throws Exception {
 if (entry.isEmpty() || !isClusteredCopy(queue) || !isDeclared(queue) || !traffic.exists(queue)) {
 backlogs.forget(queue);
 } else if (definition != null && isOn(queue.getAddress(), definition)) {

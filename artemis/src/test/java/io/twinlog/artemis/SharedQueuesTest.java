@@ -436,6 +436,30 @@ stop.get();
     }
 
     @Test
+void aQueueThatArtemisDeletesWhileItIsIdleKeepsItsName() throws Exception {
+fleet.addUser("patient", "jobs/patient");
+west.server().createQueue(anycast("jobs.idle").setAutoCreated(true).setAutoDelete(false));
+ClientSession patient = fleet.session(east, "patient");
+patiently(() -> Fleet.declare(patient, anycast("jobs.idle").setAddress("jobs.patient")));
+awaitWest();
+
+west.server().destroyQueue(SimpleString.of("jobs.idle"));
+west.server().stop();
+west.server().start();
+awaitWest();
+
+assertThat(west.server().locateQueue("jobs.idle")).isNull();
+}
+
+@Test
+void aSendIsRefusedIfAnotherAddressHasTheNameOfItsQueue() throws Exception {
+share(anycast("jobs.taken").setAddress("jobs.taker"));
+ClientSession sender = fleet.session(west, "office");
+
+assertThatThrownBy(() -> sender.createProducer("jobs.taken").send(sender.createMessage(true).setRoutingType(RoutingType.ANYCAST))).hasMessageContaining("another address");
+}
+
+@Test
     void aDeletionLeavesAnUnsharedQueueOnAnotherAddress() throws Exception {
         inherit(anycast("jobs.early"));
         west.server().stop();
