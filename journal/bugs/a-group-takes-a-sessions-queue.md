@@ -6,7 +6,7 @@
 
 **Cause.** Artemis gives all three the queue `pump.news.all`, and the plugin does not ask whose it is.
 
-**Fix.** `SubscriptionQueues` keeps each of a broker's queues for one session or one group. [Another broker of an Artemis cluster](a-queues-name-is-guarded-on-one-broker.md) is an open bug.
+**Fix.** `SubscriptionQueues` keeps each of a broker's queues for one session or one group. [Another broker of an Artemis cluster](a-queues-name-is-guarded-on-one-broker.md) took a fix of its own.
 
 **Cost.** An entry in memory for each subscription.
 

@@ -1,11 +1,14 @@
-# A clustered Artemis that is cut off from Twinlog keeps an ended session
+# An ended session on a broker that was cut off took the next session's messages
 
-**Open.** Found by a review.
+**Found by** a review.
 
-**How it shows.** While it still reaches its peers, the ended session's queue takes some of the new session's messages, or passes on its own.
+**How it showed.** A clustered Artemis reached its peers but not Twinlog. The ended session's queue took some of the new session's messages, or passed on its own.
 
-**Cause.** The clean start is answered after 1.3 s, whether or not the old session has gone.
+**Cause.** A clean start is answered after 1.3 s, whether or not the old session has gone, and the two sessions' queues had one name.
 
-**Why it is open.** Waiting with no limit would lock a device out for as long as its old broker is down. A fix must take the remote queue out of each peer's routing, and refuse what that queue redistributes, which names no source.
+**Fix.** While any broker has yet to discard an ended session, the ID's new subscriptions get reserved names that include the clean start's version. So the cluster takes them for other queues.
+A broker that the device moves to uses such a name too, if it knows a queue that has it. Waiting with no limit was rejected, since it would lock a device out for as long as its old broker is down.
 
-**Test.** `StoredSessionsTest.aCleanStartIsAnsweredOnlyOnceTheEndedSessionIsOutOfReach`, which is expected to fail.
+**Cost.** The ended session's queue collects copies until its broker hears. If a device moves while the broker with such a queue is stopped, Artemis may not redistribute that queue's messages, which then wait for the device there.
+
+**Test.** `StoredSessionsTest.anEndedSessionThatLingersSharesNoMessagesWithTheNext`.

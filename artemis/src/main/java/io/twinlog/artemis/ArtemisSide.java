@@ -147,7 +147,11 @@ final class ArtemisSide {
         return stamped;
     }
 
-    boolean wouldResume(MqttConnectMessage connect) {
+    QueueAliases aliases() {
+return filters.aliases();
+}
+
+boolean wouldResume(MqttConnectMessage connect) {
         return !connect.variableHeader().isCleanSession()
                 && StoredSession.of(server, connect.payload().clientIdentifier())
                         .isPresent();
@@ -156,6 +160,7 @@ final class ArtemisSide {
     /** @param idIsAssigned whether to tell the client its ID */
     void connect(MqttConnectMessage connect, boolean idIsAssigned) {
         connection.setClientIdAssignedByBroker(idIsAssigned);
+aliases().onConnect(connect.variableHeader().isCleanSession());
         ConnectionEntry entry =
                 ((RemotingServiceImpl) server.getRemotingService()).getConnectionEntry(connection.getID());
         if (entry != null && !isDestroyed(connection)) {

@@ -1,5 +1,9 @@
 package io.twinlog.artemis;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.broker.passwords.PasswordHash;
@@ -17,44 +21,95 @@ import org.apache.activemq.artemis.core.server.Queue;
 final class QueueAliases {
     static final SimpleString RESERVED = SimpleString.of("$twinlog-for-");
 
+private static final String SHARE = MQTTUtil.SHARED_SUBSCRIPTION_PREFIX;
+private static final String OF_A_GROUP = RESERVED + "group-";
+
     private final ActiveMQServer server;
     private final SubscriptionQueues queues;
-    /** Artemis may have yet to add these to the session. */
-    private final Set<String> given = new HashSet<>();
+    /** By the client's own filters. Artemis may have yet to add these to the session. */
+    private @Nullable Map<String, String> given;
+
+    private volatile @Nullable String lastCleanStart;
+    private volatile boolean hasPredecessor;
+    private boolean startsClean;
 
     QueueAliases(ActiveMQServer server, SubscriptionQueues queues) {
         this.server = server;
         this.queues = queues;
     }
 
+    /** @param mayLinger whether a peer may still have a session that the clean start ended, which would share any name but a new one */
+    void follow(String cleanStart, boolean mayLinger) {
+        lastCleanStart = cleanStart;
+        hasPredecessor = mayLinger;
+    }
+
+    void onConnect(boolean isCleanStart) {
+        startsClean = isCleanStart;
+    }
+
     String toSubscribe(String clientId, String filter) {
         if (isMalformed(filter)) {
             return filter;
-        }
-        SimpleString usual = queues.queueOf(clientId, filter);
-        if (usual.startsWith(RESERVED)) {
+        } else if (queues.queueOf(clientId, filter).startsWith(RESERVED)) {
             // Its address is refused, whatever the queue's name.
             return Permissions.FORBIDDEN.toString();
         }
-        String alias = aliasOf(clientId, filter);
-        if (!has(clientId, filter)
-                && (server.locateQueue(queues.queueOf(clientId, alias)) != null
-                        || isOnAnotherAddress(usual, filter)
-                        || queues.isAnothers(usual, clientId, MQTTUtil.isSharedSubscription(filter)))) {
-            given.add(alias);
-        }
-        return inUse(clientId, filter);
+        return Objects.requireNonNullElse(givenTo(clientId).computeIfAbsent(filter, first -> choose(clientId, filter)), filter);
     }
 
     String toUnsubscribe(String clientId, String filter) {
-        String used = isMalformed(filter) ? filter : inUse(clientId, filter);
-        given.remove(used);
-        return used;
+        return Objects.requireNonNullElse(givenTo(clientId).remove(filter), filter);
     }
 
-    private String inUse(String clientId, String filter) {
-        String alias = aliasOf(clientId, filter);
-        return given.contains(alias) || has(clientId, alias) ? alias : filter;
+    private @Nullable String choose(String clientId, String filter) {
+        boolean isShared = MQTTUtil.isSharedSubscription(filter);
+        // Artemis may have yet to get to the clean start.
+        if (has(clientId, filter) && (isShared || !startsClean || !hasPredecessor)) {
+            return null;
+        }
+        SimpleString usual = queues.queueOf(clientId, filter);
+        String cleanStart = lastCleanStart;
+        if (!isShared && cleanStart != null && !isOperators(usual)) {
+            String successor = SHARE + groupOf(clientId) + "-" + fingerprint(cleanStart).substring(0, 16) + "/" + filter;
+            SimpleString name = queues.queueOf(clientId, successor);
+            if (hasPredecessor || queues.names.knows(name)) {
+                return successor;
+            }
+        }
+        String alias = SHARE + (isShared ? OF_A_GROUP + filter.substring(SHARE.length()) : groupOf(clientId) + "/" + filter);
+        SimpleString reserved = queues.queueOf(clientId, alias);
+        return server.locateQueue(reserved) != null
+                        || isOnAnotherAddress(usual, filter)
+                        || queues.isAnothers(usual, clientId, isShared)
+                        || (queues.names.needsItsReservedName(reserved, usual) && !isOperators(usual))
+                        // Artemis cuts a name at two colons, so it would be that of another ID.
+                        || (!isShared && server.getConfiguration().isClustered() && CompositeAddress.isFullyQualified(clientId))
+                ? alias
+                : null;
+    }
+
+    private Map<String, String> givenTo(String clientId) {
+        if (given == null) {
+            Map<String, String> stored = new HashMap<>();
+            StoredSession.of(server, clientId).filter(any -> !startsClean).stream()
+                    .flatMap(session -> SubscriptionQueues.filtersOf(session.state()))
+                    .filter(filter -> filter.startsWith(SHARE + RESERVED))
+                    .forEach(alias -> stored.put(filterBehind(alias), alias));
+            given = stored;
+        }
+        return given;
+    }
+
+    private static String filterBehind(String alias) {
+        return alias.startsWith(SHARE + OF_A_GROUP)
+                ? SHARE + alias.substring((SHARE + OF_A_GROUP).length())
+                : MQTTUtil.decomposeSharedSubscriptionTopicFilter(alias).getB();
+    }
+
+    private boolean isOperators(SimpleString name) {
+        Queue found = server.locateQueue(name);
+        return found != null && found.isConfigurationManaged();
     }
 
     private boolean has(String clientId, String filter) {
@@ -82,10 +137,15 @@ final class QueueAliases {
                 && filter.indexOf('/', MQTTUtil.SHARED_SUBSCRIPTION_PREFIX.length()) < 0;
     }
 
-    private static String aliasOf(String clientId, String filter) {
-        String start = MQTTUtil.SHARED_SUBSCRIPTION_PREFIX + RESERVED;
-        return MQTTUtil.isSharedSubscription(filter)
-                ? start + "group-" + filter.substring(MQTTUtil.SHARED_SUBSCRIPTION_PREFIX.length())
-                : start + "client-" + PasswordHash.fingerprint(clientId.getBytes(UTF_8)) + "/" + filter;
-    }
+static Optional<SimpleString> reservedNameOf(SimpleString usual, boolean isShared) {
+return SubscriptionName.of(usual).map(name -> SimpleString.of(isShared ? OF_A_GROUP + usual : groupOf(name.owner()) + "." + name.address()));
+}
+
+private static String groupOf(String clientId) {
+return RESERVED + "client-" + fingerprint(clientId);
+}
+
+private static String fingerprint(String text) {
+return PasswordHash.fingerprint(text.getBytes(UTF_8));
+}
 }

@@ -71,7 +71,8 @@ final class Store implements AutoCloseable {
     void beforeJoining() {
         try {
             if (server.getConfiguration().isClustered() && shelf.loadEarly()) {
-                ended.catchUp();
+                subscriptions.markStored();
+ended.catchUp();
             }
         } catch (InterruptedException brokerHasStopped) {
             Thread.currentThread().interrupt();
@@ -81,10 +82,10 @@ final class Store implements AutoCloseable {
     }
 
     /** In a cluster of brokers, the client's first subscription would draw the messages of an ended session that is still there. */
-    CompletableFuture<?> recordClaim(String clientId, SessionClaim claim) {
+    CompletableFuture<?> recordClaim(String clientId, SessionClaim claim, QueueAliases aliases) {
         CompletableFuture<?> recorded = claim.record(List.of(), SessionClaim.StampPlace.BESIDE);
         return server.getConfiguration().isClustered()
-                ? recorded.thenCompose(onDisk -> ended.awaitDiscards(clientId, claim))
+                ? recorded.thenCompose(onDisk -> ended.awaitDiscards(clientId, claim)).thenAccept(areGone -> claim.lastCleanStart().ifPresent(last -> aliases.follow(last, !areGone || claim.hasOlderMarks())))
                 : recorded;
     }
 

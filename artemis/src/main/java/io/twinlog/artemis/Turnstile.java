@@ -255,7 +255,7 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
                 prepareSession(verdict.isStale()),
                 prepared -> then(
                         artemis.stampSession(stamps, clientId(), verdict.newStamp()),
-                        stamped -> passOnAfter(store.recordClaim(clientId(), claim))));
+                        stamped -> passOnAfter(store.recordClaim(clientId(), claim, artemis.aliases()))));
     }
 
     private void deliverWithoutAdmission(boolean idIsFree) {

@@ -274,16 +274,25 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
 
     @Override
     public void beforeCreateQueue(QueueConfiguration queue) throws ActiveMQException {
-        withQueues(queues -> queues.beforeCreate(queue));
+        Store open = store;
+if (open != null) { open.subscriptions.beforeCreate(queue); }
+withQueues(queues -> queues.beforeCreate(queue));
     }
+
+@Override
+public void beforeAddBinding(Binding binding) {
+Optional.ofNullable(store).ifPresent(open -> open.subscriptions.names.beforeAdd(binding));
+}
 
     @Override
 public void afterAddBinding(Binding binding) throws ActiveMQException {
+Optional.ofNullable(store).ifPresent(open -> open.subscriptions.names.afterAdd(binding));
 withQueues(queues -> queues.onAdded(binding));
 }
 
 @Override
 public void afterRemoveBinding(Binding binding, Transaction transaction, boolean deleteData) throws ActiveMQException {
+Optional.ofNullable(store).ifPresent(open -> open.subscriptions.names.afterRemove(binding));
 withQueues(queues -> queues.onRemoved(binding));
 }
 

@@ -1,5 +1,13 @@
 package io.twinlog.artemis;
 
+import org.apache.activemq.artemis.core.postoffice.QueueBinding;
+import org.apache.activemq.artemis.core.postoffice.Binding;
+import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.api.core.QueueConfiguration;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.CompletableFuture;
+import org.apache.activemq.artemis.core.settings.impl.AddressSettings;
 import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -153,34 +161,87 @@ class StoredSessionsTest {
         assertThat(logins.followAgain(ended).verdict().join()).isEqualTo(Login.Verdict.BAD_USER);
     }
 
-    @Test
-    @KnownBug(journal = "a-late-broker-keeps-an-ended-session", failsWith = "the ended session's queue")
-    void aCleanStartIsAnsweredOnlyOnceTheEndedSessionIsOutOfReach() throws Exception {
-        sleeper("late", "orders");
-        synchronized (StoredSession.of(east.server(), "late").orElseThrow().state()) {
-            fleet.device(west, "late", "office");
-            assertThat(hasQueue("late.orders")).as("the ended session's queue").isFalse();
-        }
-    }
+@Test
+void anEndedSessionThatLingersSharesNoMessagesWithTheNext() throws Exception {
+east.server().getAddressSettingsRepository().addMatch("orders", new AddressSettings().setRedistributionDelay(0));
+sleeper("late", "orders");
+BareClient shop = fleet.device(east, "shop", "office");
+assertThat(shop.publish("orders", "old")).isTrue();
+// A broker that is cut off from Twinlog discards nothing either.
+CompletableFuture<Boolean> mayDiscard = new CompletableFuture<>();
+Fleet.await(() -> storeOf("shop").ids.reserve("late", mayDiscard, () -> {}));
+try {
+BareClient next = fleet.device(west, "late", "office");
+assertThat(next.subscribe("orders")).isTrue();
+awaitConsumers(east, "orders", 1);
+assertThat(shop.publish("orders", "new")).isTrue();
 
-    @Test
-    @KnownBug(journal = "a-queues-name-is-guarded-on-one-broker", failsWith = "the group is let in")
-    void noGroupOnAnotherBrokerGetsTheNameOfASessionsQueue() throws Exception {
-        sleeper("gauge", "alerts");
-        Fleet.await(() -> west.queuesKnownAs("gauge.alerts") == 1);
-        assertThat(fleet.device(west, "stranger", "office").subscribe("$share/gauge/alerts"))
-                .as("the group is let in")
-                .isFalse();
-    }
+assertThat(next.receive()).isEqualTo("new");
+Fleet.await(() -> east.server().locateQueue("late.orders").getMessageCount() == 2);
+} finally {
+mayDiscard.complete(true);
+}
+}
+
+@ParameterizedTest
+@ValueSource(strings = {"session", "group", "unmarked"})
+void aSessionAndAGroupOfOneNameShareNoMessagesAcrossBrokers(String first) throws Exception {
+String id = "gauge-" + first;
+String topic = "alerts-" + first;
+String group = "$share/" + id + "/" + topic;
+boolean groupIsFirst = first.equals("group");
+String early = groupIsFirst ? "member-" + first : id;
+sleeper(early, groupIsFirst ? group : topic);
+if (first.equals("unmarked")) {
+east.server().updateQueue(QueueConfiguration.of(id + "." + topic).setAddress(topic).setFilterString("1 = 1"));
+east.server().stop();
+east.server().start();
+}
+BareClient one = lasting(early);
+awaitConsumers(west, topic, 1);
+BareClient other = fleet.device(west, groupIsFirst ? id : "member-" + first, "office");
+assertThat(other.subscribe(groupIsFirst ? topic : group)).isTrue();
+awaitConsumers(east, topic, 2);
+
+for (Fleet.Artemis broker : List.of(east, west)) {
+assertThat(fleet.device(broker, "siren-" + first + broker.port(), "office").publish(topic, "fire")).isTrue();
+assertThat(one.receive()).isEqualTo("fire");
+assertThat(other.receive()).isEqualTo("fire");
+}
+}
+
+@Test
+void aGroupWhoseNameIsTakenOnOneBrokerGetsEachMessageOnce() throws Exception {
+sleeper("picker", "$share/team/picks");
+Fleet.await(() -> west.queuesKnownAs("team.picks") == 1);
+west.server().createQueue(QueueConfiguration.of("team.picks").setAddress("elsewhere"));
+BareClient packer = fleet.device(west, "packer", "office");
+assertThat(packer.subscribe("$share/team/picks")).isTrue();
+awaitConsumers(east, "picks", 1);
+
+for (Fleet.Artemis broker : List.of(west, east)) {
+assertThat(fleet.device(broker, "clerk" + broker.port(), "office").publish("picks", "one")).isTrue();
+assertThat(packer.receive()).isEqualTo("one");
+assertThat(broker.server().getPostOffice().getDirectBindings(SimpleString.of("picks")).stream().map(Binding::getRoutingName).distinct()).hasSize(1);
+}
+assertThat(east.server().locateQueue("team.picks").getMessageCount()).isZero();
+}
+
+private static void awaitConsumers(Fleet.Artemis broker, String address, int count) {
+Fleet.await(() -> broker.server().getPostOffice().getAllBindings()
+ .filter(any -> any.getAddress().toString().equals(address) && any.isConnected())
+ .mapToInt(queue -> ((QueueBinding) queue).consumerCount()).sum() == count);
+}
+
+private static Store storeOf(String clientOfEast) {
+return TwinlogPlugin.storeOf("fleet", MQTTStateManager.getInstance(east.server()).getConnectedClient(clientOfEast)).orElseThrow();
+}
 
     @Test
     void aDelayedWillIsDroppedIfItsDeviceIsOrHasBeenOnAnotherBroker() throws Exception {
         BareClient heir = fleet.device(east, "heir", "office");
         assertThat(heir.subscribe("wills")).isTrue();
-        DelayedWills wills = TwinlogPlugin.storeOf(
-                        "fleet", MQTTStateManager.getInstance(east.server()).getConnectedClient("heir"))
-                .orElseThrow()
-                .wills;
+DelayedWills wills = storeOf("heir").wills;
         List<String> devices = List.of("mover", "visitor", "lost");
         for (String clientId : devices) {
             var connect = as(clientId)

@@ -1,5 +1,6 @@
 package io.twinlog.broker;
 
+import java.util.Optional;
 import io.twinlog.registry.Claimant;
 import io.twinlog.registry.Registration;
 import java.util.Collection;
@@ -100,7 +101,18 @@ public final class SessionClaim {
                 : table.write(owner, next);
     }
 
-    List<String> staleOn() {
+    /** A text that is the same for all the sessions since the last clean start that ended one, which may be this request. */
+public Optional<String> lastCleanStart() {
+Holders next = request.cleanStart() ? holders.afterCleanStart(List.of(broker.name()), admittedAt(), request.keepsSession()) : holders;
+return Optional.ofNullable(next.endedAt()).map(Moment::toString);
+}
+
+/** Whether another broker has yet to discard a session that an earlier request ended. */
+public boolean hasOlderMarks() {
+return holders.staleBrokers(null).stream().anyMatch(other -> !other.equals(broker.name()));
+}
+
+List<String> staleOn() {
         return holders.isEmpty() ? List.of() : holders.staleBrokers(request.cleanStart() ? broker.name() : null);
     }
 
