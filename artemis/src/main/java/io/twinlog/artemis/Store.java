@@ -83,7 +83,8 @@ ended.catchUp();
 
     /** In a cluster of brokers, the client's first subscription would draw the messages of an ended session that is still there. */
     CompletableFuture<?> recordClaim(String clientId, SessionClaim claim, QueueAliases aliases) {
-        CompletableFuture<?> recorded = claim.record(List.of(), SessionClaim.StampPlace.BESIDE);
+        wills.onReturn(clientId);
+CompletableFuture<?> recorded = claim.record(List.of(), SessionClaim.StampPlace.BESIDE);
         return server.getConfiguration().isClustered()
                 ? recorded.thenCompose(onDisk -> ended.awaitDiscards(clientId, claim)).thenAccept(areGone -> claim.lastCleanStart().ifPresent(last -> aliases.follow(last, !areGone || claim.hasOlderMarks())))
                 : recorded;
@@ -115,6 +116,7 @@ ended.catchUp();
     @Override
     public void close() {
         threads.forEach(Thread::interrupt);
+wills.close();
         Optional.ofNullable(queues).ifPresent(SharedQueues::close);
         broker.close();
     }

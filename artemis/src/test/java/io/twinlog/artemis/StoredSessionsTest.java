@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import org.apache.activemq.artemis.core.server.Queue;
 import org.apache.activemq.artemis.core.postoffice.QueueBinding;
 import org.apache.activemq.artemis.core.postoffice.Binding;
 import org.apache.activemq.artemis.api.core.SimpleString;
@@ -244,15 +245,7 @@ return TwinlogPlugin.storeOf("fleet", MQTTStateManager.getInstance(east.server()
 DelayedWills wills = storeOf("heir").wills;
         List<String> devices = List.of("mover", "visitor", "lost");
         for (String clientId : devices) {
-            var connect = as(clientId)
-                    .protocolVersion(MqttVersion.MQTT_5)
-                    .properties(anHour(MqttPropertyType.SESSION_EXPIRY_INTERVAL))
-                    .willFlag(true)
-                    .willTopic("wills")
-                    .willMessage(clientId.getBytes(UTF_8))
-                    .willProperties(anHour(MqttPropertyType.WILL_DELAY_INTERVAL));
-            BareClient.admitted(east.port(), connect.build()).close();
-            awaitAbsence(clientId);
+leaveAWill(clientId, "wills");
         }
 
         BareClient.admitted(west.port(), as("visitor").build()).close();
@@ -269,6 +262,43 @@ DelayedWills wills = storeOf("heir").wills;
     }
 
     @Test
+void aDelayedWillWaitsOutAnOutageThoughItsSessionEnds() throws Exception {
+BareClient heir = fleet.device(east, "notary", "office");
+assertThat(heir.subscribe("estates")).isTrue();
+List<String> devices = List.of("survivor", "victim");
+for (String clientId : devices) {
+leaveAWill(clientId, "estates");
+}
+var survivor = StoredSession.of(east.server(), "survivor").orElseThrow().state();
+Queue estates = east.server().locateQueue("notary.estates");
+
+// Its will cannot be sent meanwhile, however long it takes to come back.
+synchronized (survivor) {
+fleet.cluster.pause("n1");
+try {
+for (String clientId : devices) {
+StoredSession.of(east.server(), clientId).orElseThrow().discard();
+}
+} finally {
+fleet.cluster.resume("n1");
+}
+fleet.opened(BareClient.admitted(west.port(), as("survivor").build()));
+Fleet.await(() -> storeOf("notary").wills.hasMoved(survivor));
+}
+
+assertThat(heir.receive()).isEqualTo("victim");
+Fleet.await(() -> !storeOf("notary").wills.holdsAny());
+assertThat(estates.getMessagesAdded()).isOne();
+}
+
+private static void leaveAWill(String clientId, String topic) throws IOException {
+var connect = as(clientId).protocolVersion(MqttVersion.MQTT_5).properties(anHour(MqttPropertyType.SESSION_EXPIRY_INTERVAL))
+ .willFlag(true).willTopic(topic).willMessage(clientId.getBytes(UTF_8)).willProperties(anHour(MqttPropertyType.WILL_DELAY_INTERVAL));
+BareClient.admitted(east.port(), connect.build()).close();
+awaitAbsence(clientId);
+}
+
+@Test
     @KnownBug(journal = "qos-2-is-repeated-at-another-broker", failsWith = "the message after the repeat")
     void aMessageOfQos2ThatIsRepeatedAtAnotherBrokerArrivesOnce() throws Exception {
         BareClient reader = fleet.device(east, "ledger", "office");
