@@ -8,6 +8,6 @@
 Taking the ID after the CONNACK was rejected: a client that Twinlog then refuses would have wiped the owner's session.
 
 **Cost.** Other plugins see one more session for each CONNECT. A broker without them makes none.
-The trial is left out if the ID's owner on the same broker holds its user's last session. A plugin that refuses then, or that refuses only the second time, closes the owner as it would in Artemis alone.
+A plugin that refuses [only the second time](a-client-that-fails-after-taking-its-id-has-displaced.md) closes the owner as it would in Artemis alone.
 
 **Tests.** `ClusteredBrokersTest.aClientThatAnotherPluginRefusesDisplacesNobody` and `aClientThatARouterSendsAwayDisplacesNobody`. A redirect to another broker has no test.

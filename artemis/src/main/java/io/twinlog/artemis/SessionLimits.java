@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import java.util.function.BooleanSupplier;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * the owner of its ID. So an MQTT client has a place kept for it from before its admission.
  */
 final class SessionLimits {
-    /** @param forATrial whether there is also room beside the connections that this one would displace */
-    record Room(boolean forTheClient, boolean forATrial) {}
+    /** @param lacking how many sessions too many a trial would make, beside the connections that this one would displace */
+record Room(boolean forTheClient, int lacking) {}
 
     private record Place(String user, String clientId) {}
 
@@ -48,7 +49,7 @@ final class SessionLimits {
     /** Connections with one ID share a place, since only one of them stays. */
     Room keepPlace(MQTTConnection connection, String user, String clientId) {
         int most = mostSessions(user);
-        return most < 0 ? new Room(true, true) : keepPlace(connection, user, clientId, most);
+        return most < 0 ? new Room(true, 0) : keepPlace(connection, user, clientId, most);
     }
 
     /**
@@ -76,20 +77,37 @@ final class SessionLimits {
         Set<Object> places = new HashSet<>(holders.values());
         places.add(clientId);
         if (places.size() > most) {
-            return new Room(false, false);
+            return new Room(false, 0);
         }
         kept.put(connection, new Place(user, clientId));
-        return new Room(true, holders.size() - raised.getOrDefault(user, 0) < most);
+        return new Room(true, Math.max(0, holders.size() + 1 - most));
     }
 
     /** The connection was refused, or its session has closed. */
     void givePlaceUp(MQTTConnection connection) {
         Place place = kept.remove(connection);
         if (guests.remove(connection) && place != null) {
-            // Artemis may be counting sessions for another client, and reads the limit after that.
-            CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(() -> raise(place.user, -1));
-        }
-    }
+            lowerSoon(place.user, 1);
+}
+}
+
+/** Runs a trial with Artemis's own limit raised for it. */
+boolean withRoomFor(String user, Room room, BooleanSupplier trial) {
+if (room.lacking == 0) {
+return trial.getAsBoolean();
+}
+raise(user, room.lacking);
+try {
+return trial.getAsBoolean();
+} finally {
+lowerSoon(user, room.lacking);
+}
+}
+
+/** Artemis may be counting sessions for another client, and reads the limit after that. */
+private void lowerSoon(String user, int by) {
+CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(() -> raise(user, -by));
+}
 
     /** Whether a session of another protocol would take a place that is kept. A client with a certificate names no user. */
     boolean keepsTheRest(@Nullable String named, Subject client) {

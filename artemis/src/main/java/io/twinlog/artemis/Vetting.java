@@ -54,7 +54,7 @@ record Vetting(
                     return refusal;
                 }
                 Optional<MqttMessage> routed = route(client, user, speaksMqtt5);
-                boolean isRefused = routed.isEmpty() && room.forATrial() && pluginsRefuse(client, user);
+                boolean isRefused = routed.isEmpty() && hasOtherPlugins() && limits.withRoomFor(client.userName(), room, () -> pluginsRefuse(client, user));
                 if (isRefused || routed.isPresent()) {
                     limits.givePlaceUp(connection);
                 }
@@ -128,11 +128,13 @@ record Vetting(
         return Optional.empty();
     }
 
-    /** Plugins judge a client as its session is made, so they are shown one that is closed at once. */
+    private boolean hasOtherPlugins() {
+return !server.getBrokerSessionPlugins().stream().allMatch(TwinlogPlugin.class::isInstance);
+}
+
+/** Plugins judge a client as its session is made, so they are shown one that is closed at once. */
     private boolean pluginsRefuse(MqttConnectPayload client, @Nullable String user) {
-        if (server.getBrokerSessionPlugins().stream().allMatch(TwinlogPlugin.class::isInstance)) {
-            return false;
-        }
+        
         try {
             server.createSession(
                             UUID.randomUUID().toString(),
