@@ -1,5 +1,7 @@
 package io.twinlog.artemis;
 
+import java.util.stream.Stream;
+import io.twinlog.bugs.KnownBug;
 import java.util.UUID;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,6 +132,24 @@ send(west, topic, "new");
 
 assertThat(take(subscriber.createConsumer(name))).isEqualTo("new");
 await(() -> west.server().locateQueue("$twinlog-deleted." + name).getMessageCount() == 1);
+}
+
+@Test
+@KnownBug(journal = "a-bridge-feeds-a-subscriptions-successor", failsWith = "the successor's first message")
+void aNewSubscriptionGetsNothingThatWaitedForAStoppedBroker() throws Exception {
+QueueConfiguration subscription = QueueConfiguration.of("app.late").setAddress("jobs.late");
+ClientSession subscriber = fleet.session(east, "office").start();
+share(subscriber, subscription);
+west.server().stop();
+Fleet.delete(subscriber, "app.late");
+send(east, "jobs.late", "between");
+patiently(() -> Fleet.declare(subscriber, subscription));
+west.server().start();
+awaitWest();
+await(() -> Stream.of(east.server().getClusterManager().getClusterConnection("pair").getBridges()).allMatch(bridge -> bridge.getQueue().getMessageCount() == 0));
+send(west, "jobs.late", "new");
+
+assertThat(take(subscriber.createConsumer("app.late"))).as("the successor's first message").isEqualTo("new");
 }
 
 @Test

@@ -1,5 +1,8 @@
 package io.twinlog.artemis;
 
+import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.handler.codec.mqtt.MqttMessage;
 import org.apache.activemq.artemis.core.server.Queue;
 import org.apache.activemq.artemis.core.postoffice.QueueBinding;
 import org.apache.activemq.artemis.core.postoffice.Binding;
@@ -321,7 +324,23 @@ awaitAbsence(clientId);
         assertThat(reader.receive()).as("the message after the repeat").isEqualTo("end");
     }
 
-    private static MqttProperties anHour(MqttPropertyType interval) {
+    @Test
+@KnownBug(journal = "qos-2-is-repeated-at-another-broker", failsWith = "the message with a number that is free again")
+void aNumberThatWasReleasedAtAnotherBrokerIsFree() throws Exception {
+BareClient reader = fleet.device(east, "books", "office");
+assertThat(reader.subscribe("fares")).isTrue();
+var fare = MqttMessageBuilders.publish().topicName("fares").qos(MqttQoS.EXACTLY_ONCE).messageId(7);
+lasting("bus").send(fare.payload(Unpooled.copiedBuffer("first", UTF_8)).build());
+assertThat(reader.receive()).isEqualTo("first");
+var release = new MqttMessage(new MqttFixedHeader(MqttMessageType.PUBREL, false, MqttQoS.AT_LEAST_ONCE, false, 2), MqttMessageIdVariableHeader.from(7));
+assertThat(fleet.opened(BareClient.admitted(west.port(), as("bus").build())).send(release).next(MqttMessageType.PUBCOMP)).isPresent();
+
+assertThat(lasting("bus").send(fare.payload(Unpooled.copiedBuffer("second", UTF_8)).build()).publish("fares", "end")).isTrue();
+
+assertThat(reader.receive()).as("the message with a number that is free again").isEqualTo("second");
+}
+
+private static MqttProperties anHour(MqttPropertyType interval) {
         MqttProperties properties = new MqttProperties();
         properties.add(new MqttProperties.IntegerProperty(interval.value(), 3600));
         return properties;
