@@ -148,10 +148,10 @@ final class ArtemisSide {
     }
 
     QueueAliases aliases() {
-return filters.aliases();
-}
+        return filters.aliases();
+    }
 
-boolean wouldResume(MqttConnectMessage connect) {
+    boolean wouldResume(MqttConnectMessage connect) {
         return !connect.variableHeader().isCleanSession()
                 && StoredSession.of(server, connect.payload().clientIdentifier())
                         .isPresent();
@@ -160,7 +160,7 @@ boolean wouldResume(MqttConnectMessage connect) {
     /** @param idIsAssigned whether to tell the client its ID */
     void connect(MqttConnectMessage connect, boolean idIsAssigned) {
         connection.setClientIdAssignedByBroker(idIsAssigned);
-aliases().onConnect(connect.variableHeader().isCleanSession());
+        aliases().onConnect(connect.variableHeader().isCleanSession());
         ConnectionEntry entry =
                 ((RemotingServiceImpl) server.getRemotingService()).getConnectionEntry(connection.getID());
         if (entry != null && !isDestroyed(connection)) {

@@ -1,12 +1,11 @@
 package io.twinlog.artemis;
 
-import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.Logins;
 import io.twinlog.broker.policy.Rights;
+import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.core.security.CheckType;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
-import org.apache.activemq.artemis.core.server.Queue;
 import org.apache.activemq.artemis.utils.CompositeAddress;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.twinlog.artemis;
 
 import io.netty.buffer.Unpooled;
-import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionState;
-import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSession;
 import java.lang.reflect.Field;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSession;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionState;
 
 /** A will that was taken out of its stored session, which may end before it is sent. */
 record HeldWill(MQTTSessionState stored, MQTTSession sender, MQTTSessionState will) {
@@ -13,7 +13,8 @@ record HeldWill(MQTTSessionState stored, MQTTSession sender, MQTTSessionState wi
     static HeldWill of(MQTTSessionState stored) {
         MQTTSessionState will = new MQTTSessionState(stored.getClientId());
         will.setWillTopic(stored.getWillTopic());
-        will.setWillMessage(Unpooled.copiedBuffer(stored.getWillMessage().slice(0, stored.getWillMessage().writerIndex())));
+        will.setWillMessage(Unpooled.copiedBuffer(
+                stored.getWillMessage().slice(0, stored.getWillMessage().writerIndex())));
         will.setWillQoSLevel(stored.getWillQoSLevel());
         will.setWillRetain(stored.isWillRetain());
         will.setWillPublishProperties(stored.getWillPublishProperties());

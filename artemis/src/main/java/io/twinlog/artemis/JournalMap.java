@@ -1,8 +1,8 @@
 package io.twinlog.artemis;
 
-import java.util.Set;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.activemq.artemis.core.persistence.config.PersistedKeyValuePair;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
@@ -34,10 +34,10 @@ final class JournalMap {
     }
 
     Set<String> keys() {
-return Set.copyOf(values.keySet());
-}
+        return Set.copyOf(values.keySet());
+    }
 
-synchronized void put(String key, String value) {
+    synchronized void put(String key, String value) {
         if (!value.equals(values.get(key))) {
             write(() -> server.getStorageManager().storeKeyValuePair(new PersistedKeyValuePair(name, key, value)));
             values.put(key, value);

@@ -1,20 +1,22 @@
 package io.twinlog.artemis;
 
-import org.slf4j.LoggerFactory;
-import org.apache.activemq.artemis.api.core.RoutingType;
-import org.apache.activemq.artemis.api.core.QueueConfiguration;
-import org.apache.activemq.artemis.api.core.SimpleString;
-import org.apache.activemq.artemis.api.core.Message;
-import org.apache.activemq.artemis.selector.filter.Filterable;
-import org.apache.activemq.artemis.core.filter.Filter;
-import org.jspecify.annotations.Nullable;
-import org.apache.activemq.artemis.core.server.cluster.RemoteQueueBinding;
-import org.apache.activemq.artemis.core.server.Queue;
-import org.apache.activemq.artemis.core.server.ActiveMQServer;
-import java.util.Optional;
-import java.util.Objects;
+import java.lang.invoke.VarHandle;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.activemq.artemis.api.core.Message;
+import org.apache.activemq.artemis.api.core.QueueConfiguration;
+import org.apache.activemq.artemis.api.core.RoutingType;
+import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.core.filter.Filter;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.server.cluster.RemoteQueueBinding;
+import org.apache.activemq.artemis.core.server.impl.QueueImpl;
+import org.apache.activemq.artemis.selector.filter.Filterable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * In an Artemis cluster, keeps the messages that a copy caught for a deleted subscription from the next one of that name. They move to
@@ -27,13 +29,21 @@ final class OldBacklogs {
 
     private static final int MOVES_AT_ONCE = 500;
 
+    /** A queue's own methods for these take its lock, whose holder may be waiting for the post office, which tells of peers. */
+    private static final VarHandle PAUSED = PrivateFields.find(QueueImpl.class, "paused", boolean.class);
+
+    private static final VarHandle LASTING_PAUSE = PrivateFields.find(QueueImpl.class, "pauseStatusRecord", long.class);
+
     /** What is known of a copy that has yet to be compared with its row. */
     private static final class Doubt {
         long latestNews;
         boolean hasPaused;
         /** The first message that a successor would get. */
-        @Nullable Long boundary;
-        @Nullable RemoteQueueBinding successor;
+        @Nullable
+        Long boundary;
+
+        @Nullable
+        RemoteQueueBinding successor;
     }
 
     private final ActiveMQServer server;
@@ -41,6 +51,7 @@ final class OldBacklogs {
     // These three go by the queue's ID.
     /** How often each copy's name had been deleted before it. */
     private final JournalMap deletions;
+
     private final JournalMap boundaries;
     private final Map<String, Doubt> doubts = new HashMap<>();
 
@@ -78,7 +89,8 @@ final class OldBacklogs {
         RemoteQueueBinding first = doubt.successor;
         if (first == null) {
             doubt.successor = peer;
-        } else if (first.getClusterName().equals(peer.getClusterName()) && first.getRemoteQueueID() != peer.getRemoteQueueID()) {
+        } else if (first.getClusterName().equals(peer.getClusterName())
+                && first.getRemoteQueueID() != peer.getRemoteQueueID()) {
             doubt.successor = peer;
             doubt.boundary = null;
         }
@@ -129,8 +141,9 @@ final class OldBacklogs {
         Doubt doubt = doubts.get(keyOf(copy));
         if (doubt != null && doubt.hasPaused) {
             doubt.hasPaused = false;
-            if (!copy.isPersistedPause()) {
-                copy.resume();
+            if ((long) LASTING_PAUSE.getVolatile((QueueImpl) copy) < 0) {
+                PAUSED.setVolatile((QueueImpl) copy, false);
+                copy.getExecutor().execute(copy::deliverAsync);
             }
         }
     }
@@ -152,14 +165,15 @@ final class OldBacklogs {
             return Optional.empty();
         }
         Doubt doubt = suspect(copy);
-        return doubt.hasPaused || copy.getConsumerCount() == 0 ? Optional.of(boundaryOf(copy, doubt)) : Optional.empty();
+        return doubt.hasPaused || copy.getConsumerCount() == 0
+                ? Optional.of(boundaryOf(copy, doubt))
+                : Optional.empty();
     }
 
     private Doubt suspect(Queue copy) {
         Doubt doubt = doubtOf(copy);
-        if (copy.getConsumerCount() == 0 && !copy.isPaused()) {
+        if (copy.getConsumerCount() == 0 && PAUSED.compareAndSet((QueueImpl) copy, false, true)) {
             doubt.hasPaused = true;
-            copy.pause();
         }
         return doubt;
     }
@@ -167,7 +181,8 @@ final class OldBacklogs {
     private Doubt doubtOf(Queue copy) {
         return doubts.computeIfAbsent(keyOf(copy), key -> {
             Doubt doubt = new Doubt();
-            doubt.boundary = Optional.ofNullable(boundaries.get(key)).map(Long::valueOf).orElse(null);
+            doubt.boundary =
+                    Optional.ofNullable(boundaries.get(key)).map(Long::valueOf).orElse(null);
             return doubt;
         });
     }
@@ -188,9 +203,20 @@ final class OldBacklogs {
             return;
         }
         SimpleString name = SimpleString.of(PREFIX + copy.getName());
-        server.createQueue(QueueConfiguration.of(name).setRoutingType(RoutingType.ANYCAST).setAutoCreated(true).setAutoCreateAddress(true), true);
-        int moved = copy.moveReferences(MOVES_AT_ONCE, new Before(boundary), name, false, server.getPostOffice().getBinding(name));
-        LoggerFactory.getLogger(OldBacklogs.class).info("{} messages of a deleted subscription are now in {}", moved, name);
+        server.createQueue(
+                QueueConfiguration.of(name)
+                        .setRoutingType(RoutingType.ANYCAST)
+                        .setAutoCreated(true)
+                        .setAutoCreateAddress(true),
+                true);
+        int moved = copy.moveReferences(
+                MOVES_AT_ONCE,
+                new Before(boundary),
+                name,
+                false,
+                server.getPostOffice().getBinding(name));
+        LoggerFactory.getLogger(OldBacklogs.class)
+                .info("{} messages of a deleted subscription are now in {}", moved, name);
     }
 
     private static String keyOf(Queue copy) {

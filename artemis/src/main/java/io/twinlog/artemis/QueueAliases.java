@@ -1,18 +1,18 @@
 package io.twinlog.artemis;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
+import org.apache.activemq.artemis.utils.CompositeAddress;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.broker.passwords.PasswordHash;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives one connection's subscription a reserved name for its queue if another queue has the usual one. The only way to choose
@@ -21,8 +21,8 @@ import org.apache.activemq.artemis.core.server.Queue;
 final class QueueAliases {
     static final SimpleString RESERVED = SimpleString.of("$twinlog-for-");
 
-private static final String SHARE = MQTTUtil.SHARED_SUBSCRIPTION_PREFIX;
-private static final String OF_A_GROUP = RESERVED + "group-";
+    private static final String SHARE = MQTTUtil.SHARED_SUBSCRIPTION_PREFIX;
+    private static final String OF_A_GROUP = RESERVED + "group-";
 
     private final ActiveMQServer server;
     private final SubscriptionQueues queues;
@@ -55,7 +55,8 @@ private static final String OF_A_GROUP = RESERVED + "group-";
             // Its address is refused, whatever the queue's name.
             return Permissions.FORBIDDEN.toString();
         }
-        return Objects.requireNonNullElse(givenTo(clientId).computeIfAbsent(filter, first -> choose(clientId, filter)), filter);
+        return Objects.requireNonNullElse(
+                givenTo(clientId).computeIfAbsent(filter, first -> choose(clientId, filter)), filter);
     }
 
     String toUnsubscribe(String clientId, String filter) {
@@ -71,20 +72,24 @@ private static final String OF_A_GROUP = RESERVED + "group-";
         SimpleString usual = queues.queueOf(clientId, filter);
         String cleanStart = lastCleanStart;
         if (!isShared && cleanStart != null && !isOperators(usual)) {
-            String successor = SHARE + groupOf(clientId) + "-" + fingerprint(cleanStart).substring(0, 16) + "/" + filter;
+            String successor =
+                    SHARE + groupOf(clientId) + "-" + fingerprint(cleanStart).substring(0, 16) + "/" + filter;
             SimpleString name = queues.queueOf(clientId, successor);
             if (hasPredecessor || queues.names.knows(name)) {
                 return successor;
             }
         }
-        String alias = SHARE + (isShared ? OF_A_GROUP + filter.substring(SHARE.length()) : groupOf(clientId) + "/" + filter);
+        String alias =
+                SHARE + (isShared ? OF_A_GROUP + filter.substring(SHARE.length()) : groupOf(clientId) + "/" + filter);
         SimpleString reserved = queues.queueOf(clientId, alias);
         return server.locateQueue(reserved) != null
                         || isOnAnotherAddress(usual, filter)
                         || queues.isAnothers(usual, clientId, isShared)
                         || (queues.names.needsItsReservedName(reserved, usual) && !isOperators(usual))
                         // Artemis cuts a name at two colons, so it would be that of another ID.
-                        || (!isShared && server.getConfiguration().isClustered() && CompositeAddress.isFullyQualified(clientId))
+                        || (!isShared
+                                && server.getConfiguration().isClustered()
+                                && CompositeAddress.isFullyQualified(clientId))
                 ? alias
                 : null;
     }
@@ -137,15 +142,17 @@ private static final String OF_A_GROUP = RESERVED + "group-";
                 && filter.indexOf('/', MQTTUtil.SHARED_SUBSCRIPTION_PREFIX.length()) < 0;
     }
 
-static Optional<SimpleString> reservedNameOf(SimpleString usual, boolean isShared) {
-return SubscriptionName.of(usual).map(name -> SimpleString.of(isShared ? OF_A_GROUP + usual : groupOf(name.owner()) + "." + name.address()));
-}
+    static Optional<SimpleString> reservedNameOf(SimpleString usual, boolean isShared) {
+        return SubscriptionName.of(usual)
+                .map(name ->
+                        SimpleString.of(isShared ? OF_A_GROUP + usual : groupOf(name.owner()) + "." + name.address()));
+    }
 
-private static String groupOf(String clientId) {
-return RESERVED + "client-" + fingerprint(clientId);
-}
+    private static String groupOf(String clientId) {
+        return RESERVED + "client-" + fingerprint(clientId);
+    }
 
-private static String fingerprint(String text) {
-return PasswordHash.fingerprint(text.getBytes(UTF_8));
-}
+    private static String fingerprint(String text) {
+        return PasswordHash.fingerprint(text.getBytes(UTF_8));
+    }
 }

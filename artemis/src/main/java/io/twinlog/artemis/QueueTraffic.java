@@ -85,9 +85,9 @@ final class QueueTraffic {
                 enter(queue, message, route);
             }
             if (route.getQueueCount() == 0 && route.getRoutingType() == RoutingType.ANYCAST) {
-requireNoNamesake(route.getAddress(message));
-}
-Long gap = lastGap.getIfPresent(CompositeAddress.extractAddressName(route.getAddress(message)));
+                requireNoNamesake(route.getAddress(message));
+            }
+            Long gap = lastGap.getIfPresent(CompositeAddress.extractAddressName(route.getAddress(message)));
             if (gap != null && gap > ended) {
                 throw new ActiveMQIllegalStateException("a queue of this address was being replaced. Send it again");
             }
@@ -99,14 +99,16 @@ Long gap = lastGap.getIfPresent(CompositeAddress.extractAddressName(route.getAdd
     }
 
     /** Artemis makes no queue for an address if another's has that name, and would drop the message. */
-private void requireNoNamesake(SimpleString address) throws ActiveMQException {
-Queue namesake = CompositeAddress.isFullyQualified(address) ? null : server.locateQueue(address);
-if (namesake != null && !namesake.getAddress().equals(address) && entrances.get(namesake).isPresent()) {
-throw new ActiveMQNonExistentQueueException("the queue " + address + " is on another address");
-}
-}
+    private void requireNoNamesake(SimpleString address) throws ActiveMQException {
+        Queue namesake = CompositeAddress.isFullyQualified(address) ? null : server.locateQueue(address);
+        if (namesake != null
+                && !namesake.getAddress().equals(address)
+                && entrances.get(namesake).isPresent()) {
+            throw new ActiveMQNonExistentQueueException("the queue " + address + " is on another address");
+        }
+    }
 
-/**
+    /**
      * A lone send with a duplicate ID gets a transaction of Artemis's own, and the ID is in the cache until that rolls back.
      * Artemis does not end it after a plugin's refusal.
      */
@@ -208,7 +210,7 @@ throw new ActiveMQNonExistentQueueException("the queue " + address + " is on ano
 
     /** It looks at each place before the one that a message moves on to. */
     private static void requireUnused(Queue queue, Entrance entrance) {
-        
+
         if (queue.getConsumerCount() > 0
                 || entrance.hadSubscriber
                 || queue.getMessageCount() > 0
@@ -222,11 +224,11 @@ throw new ActiveMQNonExistentQueueException("the queue " + address + " is on ano
     }
 
     static boolean mayHavePages(Queue queue) {
-PageSubscription pages = queue.getPageSubscription();
-return pages != null && (pages.isStorePaging() || pages.isCounterPending());
-}
+        PageSubscription pages = queue.getPageSubscription();
+        return pages != null && (pages.isStorePaging() || pages.isCounterPending());
+    }
 
-private static long countWithArrivals(Queue queue) {
+    private static long countWithArrivals(Queue queue) {
         queue.flushIntermediateReferences();
         synchronized (queue) {
             return queue.getMessageCount();

@@ -1,8 +1,9 @@
 package io.twinlog.artemis;
 
-import java.util.List;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,7 +44,7 @@ final class ReturningOwners implements Interceptor {
     private final Cache<RemotingConnection, Set<SimpleString>> formerQueues =
             Caffeine.newBuilder().weakKeys().build();
     private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
-private final Set<ServerConsumer> aside = ConcurrentHashMap.newKeySet();
+    private final Set<ServerConsumer> aside = ConcurrentHashMap.newKeySet();
 
     ReturningOwners(ActiveMQServer server) {
         this.server = server;
@@ -51,22 +52,29 @@ private final Set<ServerConsumer> aside = ConcurrentHashMap.newKeySet();
 
     @Override
     public boolean intercept(Packet packet, RemotingConnection connection) {
-        if (packet instanceof SessionCreateConsumerMessage again && !again.isRequiresResponse()) {
-            formerQueues
-                    .get(connection, first -> ConcurrentHashMap.newKeySet())
-                    .add(CompositeAddress.extractQueueName(again.getQueueName()));
+        if (packet instanceof SessionCreateConsumerMessage asked) {
+            SimpleString queue = CompositeAddress.extractQueueName(asked.getQueueName());
+            if (asked.isRequiresResponse()) {
+                Optional.ofNullable(formerQueues.getIfPresent(connection)).ifPresent(former -> former.remove(queue));
+            } else {
+                formerQueues
+                        .get(connection, first -> ConcurrentHashMap.newKeySet())
+                        .add(queue);
+            }
         }
         return true;
     }
 
     void ownNowOrLater(Queue queue, RemotingConnection connection, Claim claim) throws ActiveMQException {
+        Waiter waiter = new Waiter(String.valueOf(connection.getID()), queue.getName());
         try {
             claim.own();
+            onOwned(waiter);
         } catch (ActiveMQException refusal) {
             if (!formerQueues.asMap().getOrDefault(connection, Set.of()).contains(queue.getName())) {
                 throw refusal;
             }
-            Waiter waiter = new Waiter(connection.getID().toString(), queue.getName());
+
             if (waiters.add(waiter)) {
                 LoggerFactory.getLogger(ReturningOwners.class)
                         .info(
@@ -129,10 +137,9 @@ private final Set<ServerConsumer> aside = ConcurrentHashMap.newKeySet();
     }
 
     private void endWait(Waiter waiter, RemotingConnection connection, Claim claim) throws ActiveMQException {
-if (!consumersOf(waiter).isEmpty()) {
-claim.own();
-synchronized (this) { waiters.remove(waiter); }
-consumersOf(waiter).forEach(this::putBack);
+        if (!consumersOf(waiter).isEmpty()) {
+            claim.own();
+            onOwned(waiter);
         } else if (connection.isDestroyed()) {
             waiters.remove(waiter);
         } else {
@@ -140,7 +147,15 @@ consumersOf(waiter).forEach(this::putBack);
         }
     }
 
-private List<ServerConsumer> consumersOf(Waiter waiter) {
-return aside.stream().filter(consumer -> Waiter.of(consumer).equals(waiter)).toList();
-}
+    private void onOwned(Waiter waiter) {
+        if (waiters.remove(waiter)) {
+            consumersOf(waiter).forEach(this::putBack);
+        }
+    }
+
+    private synchronized List<ServerConsumer> consumersOf(Waiter waiter) {
+        return aside.stream()
+                .filter(consumer -> Waiter.of(consumer).equals(waiter))
+                .toList();
+    }
 }

@@ -1,29 +1,28 @@
 package io.twinlog.artemis;
 
-import org.apache.activemq.artemis.api.core.management.CoreNotificationType;
-import org.apache.activemq.artemis.core.server.management.Notification;
-import org.apache.activemq.artemis.api.core.management.ManagementHelper;
-import org.apache.activemq.artemis.utils.collections.TypedProperties;
-import org.apache.activemq.artemis.core.postoffice.impl.PostOfficeImpl;
-import org.apache.activemq.artemis.core.postoffice.AddressManager;
-import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
-import org.apache.activemq.artemis.api.core.RoutingType;
-import org.apache.activemq.artemis.api.core.QueueConfiguration;
-import org.apache.activemq.artemis.api.core.SimpleString;
-import org.apache.activemq.artemis.core.filter.impl.FilterImpl;
-import org.apache.activemq.artemis.core.filter.Filter;
-import org.jspecify.annotations.Nullable;
-import org.apache.activemq.artemis.core.server.cluster.impl.RemoteQueueBindingImpl;
-import org.apache.activemq.artemis.core.postoffice.Binding;
-import org.apache.activemq.artemis.core.server.Queue;
-import org.apache.activemq.artemis.core.server.ActiveMQServer;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.IdentityHashMap;
-import java.util.Optional;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.lang.reflect.Field;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.api.core.QueueConfiguration;
+import org.apache.activemq.artemis.api.core.RoutingType;
+import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.api.core.management.CoreNotificationType;
+import org.apache.activemq.artemis.api.core.management.ManagementHelper;
+import org.apache.activemq.artemis.core.filter.Filter;
+import org.apache.activemq.artemis.core.filter.impl.FilterImpl;
+import org.apache.activemq.artemis.core.postoffice.AddressManager;
+import org.apache.activemq.artemis.core.postoffice.Binding;
+import org.apache.activemq.artemis.core.postoffice.impl.PostOfficeImpl;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.server.cluster.impl.RemoteQueueBindingImpl;
+import org.apache.activemq.artemis.core.server.management.Notification;
+import org.apache.activemq.artemis.utils.collections.TypedProperties;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An Artemis cluster takes the queues of one name for one queue. This makes a broker route by one name to the queues of one MQTT
@@ -63,7 +62,10 @@ final class RoutingNames {
     void markNew(QueueConfiguration queue, boolean isShared, boolean mayRefuse) throws ActiveMQSecurityException {
         if (needsAMark(queue)) {
             queue.setFilterString(marked(queue, isShared));
-            if (mayRefuse && subscriptionOf(queue.getName(), queue.getFilterString()).filter(own -> isAnothers(queue.getName(), own)).isPresent()) {
+            if (mayRefuse
+                    && subscriptionOf(queue.getName(), queue.getFilterString())
+                            .filter(own -> isAnothers(queue.getName(), own))
+                            .isPresent()) {
                 throw new ActiveMQSecurityException("another subscription has just taken the name " + queue.getName());
             }
         }
@@ -79,10 +81,13 @@ final class RoutingNames {
                 afterAdd(binding);
                 // This replaces what the broker will tell its peers of the queue.
                 TypedProperties news = Redistribution.describe(binding);
-                news.putIntProperty(ManagementHelper.HDR_BINDING_TYPE, binding.getType().toInt());
+                news.putIntProperty(
+                        ManagementHelper.HDR_BINDING_TYPE, binding.getType().toInt());
                 news.putLongProperty(ManagementHelper.HDR_BINDING_ID, binding.getID());
-                news.putSimpleStringProperty(ManagementHelper.HDR_FILTERSTRING, queue.getFilter().getFilterString());
-                server.getManagementService().sendNotification(new Notification(null, CoreNotificationType.BINDING_ADDED, news));
+                news.putSimpleStringProperty(
+                        ManagementHelper.HDR_FILTERSTRING, queue.getFilter().getFilterString());
+                server.getManagementService()
+                        .sendNotification(new Notification(null, CoreNotificationType.BINDING_ADDED, news));
             }
         }
     }
@@ -114,7 +119,8 @@ final class RoutingNames {
     }
 
     void afterAdd(Binding queue) {
-        SimpleString subscription = server.getConfiguration().isClustered() ? subscriptionOf(queue).orElse(null) : null;
+        SimpleString subscription =
+                server.getConfiguration().isClustered() ? subscriptionOf(queue).orElse(null) : null;
         if (subscription == null) {
             return;
         }
@@ -133,7 +139,8 @@ final class RoutingNames {
     private void rename(SimpleString subscription, SimpleString name) {
         AddressManager routes = ((PostOfficeImpl) server.getPostOffice()).getAddressManager();
         for (Binding queue : queuesOf.getOrDefault(subscription, List.of())) {
-            if (queue instanceof RemoteQueueBindingImpl && !queue.getRoutingName().equals(name)) {
+            if (queue instanceof RemoteQueueBindingImpl
+                    && !queue.getRoutingName().equals(name)) {
                 try {
                     meanings.remove(queue.getRoutingName(), subscription);
                     routes.removeBinding(queue.getUniqueName(), null);

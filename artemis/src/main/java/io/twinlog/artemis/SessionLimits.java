@@ -1,6 +1,5 @@
 package io.twinlog.artemis;
 
-import java.util.function.BooleanSupplier;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import javax.security.auth.Subject;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionLimits {
     /** @param lacking how many sessions too many a trial would make, beside the connections that this one would displace */
-record Room(boolean forTheClient, int lacking) {}
+    record Room(boolean forTheClient, int lacking) {}
 
     private record Place(String user, String clientId) {}
 
@@ -88,26 +88,26 @@ record Room(boolean forTheClient, int lacking) {}
         Place place = kept.remove(connection);
         if (guests.remove(connection) && place != null) {
             lowerSoon(place.user, 1);
-}
-}
+        }
+    }
 
-/** Runs a trial with Artemis's own limit raised for it. */
-boolean withRoomFor(String user, Room room, BooleanSupplier trial) {
-if (room.lacking == 0) {
-return trial.getAsBoolean();
-}
-raise(user, room.lacking);
-try {
-return trial.getAsBoolean();
-} finally {
-lowerSoon(user, room.lacking);
-}
-}
+    /** Runs a trial with Artemis's own limit raised for it. */
+    boolean withRoomFor(String user, Room room, BooleanSupplier trial) {
+        if (room.lacking == 0) {
+            return trial.getAsBoolean();
+        }
+        raise(user, room.lacking);
+        try {
+            return trial.getAsBoolean();
+        } finally {
+            lowerSoon(user, room.lacking);
+        }
+    }
 
-/** Artemis may be counting sessions for another client, and reads the limit after that. */
-private void lowerSoon(String user, int by) {
-CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(() -> raise(user, -by));
-}
+    /** Artemis may be counting sessions for another client, and reads the limit after that. */
+    private void lowerSoon(String user, int by) {
+        CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(() -> raise(user, -by));
+    }
 
     /** Whether a session of another protocol would take a place that is kept. A client with a certificate names no user. */
     boolean keepsTheRest(@Nullable String named, Subject client) {

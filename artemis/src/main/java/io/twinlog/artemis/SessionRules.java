@@ -95,12 +95,12 @@ final class SessionRules {
             permissions.require(client.getRemotingConnection(), rights, action, address, queue);
         }
         if (queue != null && client.getRemotingConnection() instanceof MQTTConnection mqtt) {
-if (action == CheckType.CONSUME) {
-subscriptions.beforeConsumer(mqtt, queue);
-} else if (action == CheckType.CREATE_DURABLE_QUEUE || action == CheckType.CREATE_NON_DURABLE_QUEUE) {
-subscriptions.onMayCreate(mqtt, queue);
-}
-}
+            if (action == CheckType.CONSUME) {
+                subscriptions.beforeConsumer(mqtt, queue);
+            } else if (action == CheckType.CREATE_DURABLE_QUEUE || action == CheckType.CREATE_NON_DURABLE_QUEUE) {
+                subscriptions.onMayCreate(mqtt, queue);
+            }
+        }
         if (queues != null && queue != null) {
             queues.onAllowed(client, action, queue);
         }

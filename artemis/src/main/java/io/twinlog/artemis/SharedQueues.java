@@ -1,8 +1,5 @@
 package io.twinlog.artemis;
 
-import java.util.stream.Stream;
-import org.apache.activemq.artemis.core.server.cluster.RemoteQueueBinding;
-import org.apache.activemq.artemis.core.postoffice.Binding;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.twinlog.broker.Broker;
@@ -24,6 +21,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ActiveMQIllegalStateException;
 import org.apache.activemq.artemis.api.core.ActiveMQQueueExistsException;
@@ -31,9 +29,8 @@ import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
-import org.apache.activemq.artemis.api.core.management.CoreNotificationType;
-import org.apache.activemq.artemis.api.core.management.ManagementHelper;
 import org.apache.activemq.artemis.core.filter.impl.FilterImpl;
+import org.apache.activemq.artemis.core.postoffice.Binding;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.remoting.CloseListener;
 import org.apache.activemq.artemis.core.remoting.impl.netty.NettyConnection;
@@ -43,7 +40,7 @@ import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
 import org.apache.activemq.artemis.core.server.ServerConsumer;
 import org.apache.activemq.artemis.core.server.ServerSession;
-import org.apache.activemq.artemis.core.server.management.Notification;
+import org.apache.activemq.artemis.core.server.cluster.RemoteQueueBinding;
 import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 import org.apache.activemq.artemis.utils.CompositeAddress;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +55,8 @@ final class SharedQueues implements AutoCloseable {
     private final ActiveMQServer server;
     private final QueueCopies copies;
     private final Declarers declarers;
-private final OldBacklogs backlogs;
-private final Redistribution redistribution;
+    private final OldBacklogs backlogs;
+    private final Redistribution redistribution;
     private final Rights.Topics topics;
     private final Permissions addresses;
     private final Queues queues;
@@ -77,13 +74,13 @@ private final Redistribution redistribution;
     /** The definitions of subscriptions that got a consumer while Twinlog could not be asked whether they had ended. */
     private final JournalMap resumed;
 
-/** When each of those got its latest consumer. */
-private final JournalMap resumedAt;
+    /** When each of those got its latest consumer. */
+    private final JournalMap resumedAt;
 
     /** The queues that a definition was not allowed to replace. They keep their names, since Artemis deletes an idle one and makes it again. */
-private final JournalMap defended;
+    private final JournalMap defended;
 
-/** The queues that wait to give way to another definition. */
+    /** The queues that wait to give way to another definition. */
     private final Set<String> toReplace = ConcurrentHashMap.newKeySet();
 
     /** The shared queues of each address that is being removed. */
@@ -108,10 +105,10 @@ private final JournalMap defended;
         this.shared = new JournalMap(server, "twinlog.queues.shared");
         this.outlived = new JournalMap(server, "twinlog.queues.outlived");
         this.resumed = new JournalMap(server, "twinlog.queues.resumed");
-this.resumedAt = new JournalMap(server, "twinlog.queues.resumedAt");
-this.defended = new JournalMap(server, "twinlog.queues.defended");
-this.backlogs = new OldBacklogs(server);
-this.redistribution = new Redistribution(server, name -> shared.get(name) != null);
+        this.resumedAt = new JournalMap(server, "twinlog.queues.resumedAt");
+        this.defended = new JournalMap(server, "twinlog.queues.defended");
+        this.backlogs = new OldBacklogs(server);
+        this.redistribution = new Redistribution(server, name -> shared.get(name) != null);
     }
 
     void onActive() {
@@ -119,10 +116,11 @@ this.redistribution = new Redistribution(server, name -> shared.get(name) != nul
             shared.load();
             outlived.load();
             resumed.load();
-resumedAt.load();
-defended.load();
-backlogs.load();
-Stream.concat(shared.keys().stream(), outlived.keys().stream()).forEach(name -> clusteredCopy(name).ifPresent(backlogs::onStart));
+            resumedAt.load();
+            defended.load();
+            backlogs.load();
+            Stream.concat(shared.keys().stream(), outlived.keys().stream())
+                    .forEach(name -> clusteredCopy(name).ifPresent(backlogs::onStart));
             traffic.notePreparedTransactions();
             server.getManagementService().addNotificationListener(redistribution);
             server.getRemotingService().addIncomingInterceptor(returning);
@@ -131,37 +129,41 @@ Stream.concat(shared.keys().stream(), outlived.keys().stream()).forEach(name -> 
     }
 
     void onAdded(Binding binding) {
-if (binding instanceof RemoteQueueBinding peer) {
-String name = peer.getRoutingName().toString();
-clusteredCopy(name).ifPresent(copy -> {
-backlogs.onQueueElsewhere(copy, peer);
-queues.onChange(name);
-});
-}
-}
+        if (binding instanceof RemoteQueueBinding peer) {
+            String name = peer.getRoutingName().toString();
+            clusteredCopy(name).ifPresent(copy -> {
+                backlogs.onQueueElsewhere(copy, peer);
+                queues.onChange(name);
+            });
+        }
+    }
 
-void onRemoved(Binding binding) {
-String name = binding.getRoutingName().toString();
-if (binding instanceof RemoteQueueBinding) {
-clusteredCopy(name).ifPresent(copy -> {
-backlogs.onEndElsewhere(copy);
-queues.onChange(name);
-});
-} else if (binding.getBindable() instanceof Queue queue) {
-backlogs.forget(queue);
-}
-}
+    void onRemoved(Binding binding) {
+        String name = binding.getRoutingName().toString();
+        if (binding instanceof RemoteQueueBinding) {
+            clusteredCopy(name).ifPresent(copy -> {
+                backlogs.onEndElsewhere(copy);
+                queues.onChange(name);
+            });
+        } else if (binding.getBindable() instanceof Queue queue) {
+            backlogs.forget(queue);
+        }
+    }
 
-private Optional<Queue> clusteredCopy(String name) {
-return Optional.ofNullable(server.locateQueue(name)).filter(this::isClusteredCopy);
-}
+    private Optional<Queue> clusteredCopy(String name) {
+        return Optional.ofNullable(server.locateQueue(name)).filter(this::isClusteredCopy);
+    }
 
-/** Whether it is a subscription's copy whose messages could pass to another broker. */
-private boolean isClusteredCopy(Queue queue) {
-return server.getConfiguration().isClustered() && isSubscription(queue) && isCopy(queue) && !queue.isConfigurationManaged() && !queue.isNonDestructive();
-}
+    /** Whether it is a subscription's copy whose messages could pass to another broker. */
+    private boolean isClusteredCopy(Queue queue) {
+        return server.getConfiguration().isClustered()
+                && isSubscription(queue)
+                && isCopy(queue)
+                && !queue.isConfigurationManaged()
+                && !queue.isNonDestructive();
+    }
 
-/** A session has the right to an action, which follows unless this throws. */
+    /** A session has the right to an action, which follows unless this throws. */
     void onAllowed(SecurityAuth session, CheckType action, SimpleString name) throws ActiveMQException {
         if (action == CheckType.CREATE_DURABLE_QUEUE || action == CheckType.CREATE_NON_DURABLE_QUEUE) {
             DECLARING.set(new Declaration(session, name));
@@ -236,34 +238,38 @@ return server.getConfiguration().isClustered() && isSubscription(queue) && isCop
         Redistribution.end(consumer.getQueue());
         if (returning.setAside(consumer)) {
             redistribution.consider(consumer.getQueueName().toString());
-            throw new ActiveMQIllegalStateException("a consumer that has reconnected waits for " + consumer.getQueueName());
+            throw new ActiveMQIllegalStateException(
+                    "a consumer that has reconnected waits for " + consumer.getQueueName());
         }
     }
 
     /** A subscriber that finds its queue declares nothing, although this copy may be one that waits to be deleted or replaced. */
     private void admit(ServerConsumer consumer) throws ActiveMQException {
-Queue queue = consumer.getQueue();
+        Queue queue = consumer.getQueue();
         traffic.requireOpen(queue);
         ServerSession session = server.getSessionByID(consumer.getSessionID());
         if (consumer.isBrowseOnly() || !isSubscription(queue)) {
-return;
-} else if (session == null || !isDeclared(queue) || isMqtt(session)) {
-if (isClusteredCopy(queue)) { backlogs.resume(queue); }
-return;
-}
+            return;
+        } else if (session == null || !isDeclared(queue) || isMqtt(session)) {
+            if (isClusteredCopy(queue)) {
+                backlogs.resume(queue);
+            }
+            return;
+        }
         String name = queue.getName().toString();
         String own = definitionOf(queue.getQueueConfiguration());
         try {
             Optional<Queues.Entry> entry = twinlog.await(() -> queues.read(name));
             String other = Objects.requireNonNullElse(definitionIn(entry), own);
-            boolean overrules = isOutdated(queue, entry) && (isOn(queue.getAddress(), other) || mayOverrule(session, queue, other));
-long deletions = entry.map(Queues.Entry::deletions).orElse(0L);
-if (!overrules && backlogs.hasSuccessor(queue, deletions)) {
-queues.onChange(name);
-} else if (isClusteredCopy(queue)) {
-backlogs.keep(queue, deletions);
-}
-if (overrules) {
+            boolean overrules =
+                    isOutdated(queue, entry) && (isOn(queue.getAddress(), other) || mayOverrule(session, queue, other));
+            long deletions = entry.map(Queues.Entry::deletions).orElse(0L);
+            if (!overrules && backlogs.hasSuccessor(queue, deletions)) {
+                queues.onChange(name);
+            } else if (isClusteredCopy(queue)) {
+                backlogs.keep(queue, deletions);
+            }
+            if (overrules) {
                 twinlog.await(() ->
                         queues.redeclare(name, other, own, userOf(session)).thenApply(done -> true));
                 shared.put(name, own);
@@ -275,8 +281,8 @@ if (overrules) {
                 throw new ActiveMQIllegalStateException(outage.getMessage());
             }
             resumedAt.put(name, Long.toString(System.currentTimeMillis()));
-resumed.put(name, own);
-clusteredCopy(name).ifPresent(backlogs::onSubscriberInAnOutage);
+            resumed.put(name, own);
+            clusteredCopy(name).ifPresent(backlogs::onSubscriberInAnOutage);
             queues.onChange(name);
         }
         traffic.noteSubscriber(queue);
@@ -337,8 +343,8 @@ clusteredCopy(name).ifPresent(backlogs::onSubscriberInAnOutage);
             await(() -> queues.delete(name, definition, address.toString()));
         }
         resumed.remove(name);
-resumedAt.remove(name);
-shared.remove(name);
+        resumedAt.remove(name);
+        shared.remove(name);
     }
 
     /** Twinlog is asked about a queue that this broker has yet to compare with its definition. */
@@ -391,25 +397,28 @@ shared.remove(name);
         Queue before = server.locateQueue(name);
         Optional.ofNullable(before).ifPresent(traffic::forgetSubscribers);
         String wanted = resumed.get(name);
-long asked = backlogs.now();
+        long asked = backlogs.now();
         Optional<Queues.Entry> entry = queues.read(name).join();
         String definition = definitionIn(entry);
         long deletions = entry.map(Queues.Entry::deletions).orElse(0L);
-if (wanted != null) {
-String came = resumedAt.get(name);
+        if (wanted != null) {
+            String came = resumedAt.get(name);
             // Another definition may be later than the subscriber, and have subscribers of its own.
-            if (before != null && entry.isPresent() && definition == null && (came == null || !queues.wasDeletedAfter(name, Long.parseLong(came)))) {
-clusteredCopy(name).ifPresent(copy -> backlogs.keep(copy, deletions));
+            if (before != null
+                    && entry.isPresent()
+                    && definition == null
+                    && (came == null || !queues.wasDeletedAfter(name, Long.parseLong(came)))) {
+                clusteredCopy(name).ifPresent(copy -> backlogs.keep(copy, deletions));
                 queues.declare(name, wanted, Declarers.UNKNOWN).join();
                 definition = wanted;
             }
             resumed.remove(name);
-resumedAt.remove(name);
-}
-if (before != null) {
-sortBacklog(before, entry, definition, asked);
-}
-boolean differs = before != null && !standsFor(before, definition);
+            resumedAt.remove(name);
+        }
+        if (before != null) {
+            sortBacklog(before, entry, definition, asked);
+        }
+        boolean differs = before != null && !standsFor(before, definition);
         if (before != null && !Objects.equals(definition, shared.get(name)) && isCopy(before)) {
             outlived.put(name, before.getID().toString());
         }
@@ -425,7 +434,7 @@ boolean differs = before != null && !standsFor(before, definition);
         }
         if (definition == null) {
             shared.remove(name);
-defended.remove(name);
+            defended.remove(name);
             if (entry.isPresent() && before != null && isDeclared(before) && isEndedBy(entry.get(), before)) {
                 copies.destroy(before);
             }
@@ -442,39 +451,44 @@ defended.remove(name);
                 throw new IllegalStateException("an MQTT subscription has its name");
             } else if (covers(queue.getAddress())) {
                 String former = before == null ? defended.get(name) : null;
-if (former != null && !isOn(queue.getAddress(), former) && !mayTakeName(declarer, QueueConfiguration.fromJSON(former))) {
-throw new ActiveMQSecurityException("a queue that its declarer may not delete had its name");
-}
-copies.make(queue, mayReplace);
-defended.remove(name);
+                if (former != null
+                        && !isOn(queue.getAddress(), former)
+                        && !mayTakeName(declarer, QueueConfiguration.fromJSON(former))) {
+                    throw new ActiveMQSecurityException("a queue that its declarer may not delete had its name");
+                }
+                copies.make(queue, mayReplace);
+                defended.remove(name);
                 toReplace.remove(name);
                 shared.put(name, definition);
-clusteredCopy(name).filter(made -> !made.equals(before)).ifPresent(made -> backlogs.keep(made, deletions));
+                clusteredCopy(name)
+                        .filter(made -> !made.equals(before))
+                        .ifPresent(made -> backlogs.keep(made, deletions));
             }
         }
         outlived.remove(name);
-redistribution.consider(name);
+        redistribution.consider(name);
     }
 
     private boolean mayTakeName(@Nullable String declarer, QueueConfiguration holder) {
-boolean may = declarers.mayDelete(declarer, holder);
-if (!may && holder.isAutoCreated()) {
-defended.put(holder.getName().toString(), definitionOf(holder));
-}
-return may;
-}
+        boolean may = declarers.mayDelete(declarer, holder);
+        if (!may && holder.isAutoCreated()) {
+            defended.put(holder.getName().toString(), definitionOf(holder));
+        }
+        return may;
+    }
 
-private void sortBacklog(Queue queue, Optional<Queues.Entry> entry, @Nullable String definition, long asked) throws Exception {
-if (entry.isEmpty() || !isClusteredCopy(queue) || !isDeclared(queue) || !traffic.exists(queue)) {
-backlogs.forget(queue);
-} else if (definition != null && isOn(queue.getAddress(), definition)) {
-backlogs.onDeclared(queue, entry.get().deletions(), asked);
-} else {
-backlogs.onDeleted(queue, asked);
-}
-}
+    private void sortBacklog(Queue queue, Optional<Queues.Entry> entry, @Nullable String definition, long asked)
+            throws Exception {
+        if (entry.isEmpty() || !isClusteredCopy(queue) || !isDeclared(queue) || !traffic.exists(queue)) {
+            backlogs.forget(queue);
+        } else if (definition != null && isOn(queue.getAddress(), definition)) {
+            backlogs.onDeclared(queue, entry.get().deletions(), asked);
+        } else {
+            backlogs.onDeleted(queue, asked);
+        }
+    }
 
-private boolean isEndedBy(Queues.Entry deletion, Queue queue) {
+    private boolean isEndedBy(Queues.Entry deletion, Queue queue) {
         String address = deletion.deletedFrom();
         return address == null || address.equals(queue.getAddress().toString()) || isCopy(queue);
     }

@@ -72,7 +72,7 @@ final class Store implements AutoCloseable {
         try {
             if (server.getConfiguration().isClustered() && shelf.loadEarly()) {
                 subscriptions.markStored();
-ended.catchUp();
+                ended.catchUp();
             }
         } catch (InterruptedException brokerHasStopped) {
             Thread.currentThread().interrupt();
@@ -84,9 +84,11 @@ ended.catchUp();
     /** In a cluster of brokers, the client's first subscription would draw the messages of an ended session that is still there. */
     CompletableFuture<?> recordClaim(String clientId, SessionClaim claim, QueueAliases aliases) {
         wills.onReturn(clientId);
-CompletableFuture<?> recorded = claim.record(List.of(), SessionClaim.StampPlace.BESIDE);
+        CompletableFuture<?> recorded = claim.record(List.of(), SessionClaim.StampPlace.BESIDE);
         return server.getConfiguration().isClustered()
-                ? recorded.thenCompose(onDisk -> ended.awaitDiscards(clientId, claim)).thenAccept(areGone -> claim.lastCleanStart().ifPresent(last -> aliases.follow(last, !areGone || claim.hasOlderMarks())))
+                ? recorded.thenCompose(onDisk -> ended.awaitDiscards(clientId, claim))
+                        .thenAccept(areGone -> claim.lastCleanStart()
+                                .ifPresent(last -> aliases.follow(last, !areGone || claim.hasOlderMarks())))
                 : recorded;
     }
 
@@ -116,7 +118,7 @@ CompletableFuture<?> recorded = claim.record(List.of(), SessionClaim.StampPlace.
     @Override
     public void close() {
         threads.forEach(Thread::interrupt);
-wills.close();
+        wills.close();
         Optional.ofNullable(queues).ifPresent(SharedQueues::close);
         broker.close();
     }

@@ -1,6 +1,5 @@
 package io.twinlog.artemis;
 
-import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
@@ -15,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
@@ -41,7 +41,8 @@ final class SubscriptionQueues {
         }
     }
 
-    private static final AttributeKey<Set<String>> JOINS_NAMESAKE = AttributeKey.valueOf(SubscriptionQueues.class, "joins");
+    private static final AttributeKey<Set<String>> JOINS_NAMESAKE =
+            AttributeKey.valueOf(SubscriptionQueues.class, "joins");
     private static final AttributeKey<Boolean> LEFT_A_QUEUE = AttributeKey.valueOf(SubscriptionQueues.class, "left");
     private static final short FAILED = 0x80;
 
@@ -50,29 +51,29 @@ final class SubscriptionQueues {
 
     private record Creation(MQTTConnection client, SimpleString queue) {}
 
-/** Artemis does not tell a plugin who makes a queue, but has checked that client's rights on the same thread. */
-private static final ThreadLocal<Creation> CREATING = new ThreadLocal<>();
+    /** Artemis does not tell a plugin who makes a queue, but has checked that client's rights on the same thread. */
+    private static final ThreadLocal<Creation> CREATING = new ThreadLocal<>();
 
-final RoutingNames names;
+    final RoutingNames names;
 
-private final ActiveMQServer server;
+    private final ActiveMQServer server;
     private final Map<SimpleString, Use> uses = new ConcurrentHashMap<>();
     private volatile boolean hasHadAClient;
 
     SubscriptionQueues(ActiveMQServer server) {
         this.server = server;
-this.names = new RoutingNames(server);
+        this.names = new RoutingNames(server);
     }
 
     /** A queue's name does not show that a client joins the group which has its own ID as its name. */
     static void onSubscribe(Channel socket, String clientId, MqttSubscribeMessage packet) {
         String namesake = MQTTUtil.SHARED_SUBSCRIPTION_PREFIX + clientId + "/";
         for (var asked : packet.payload().topicSubscriptions()) {
-if (asked.topicFilter().startsWith(namesake)) {
-socket.attr(JOINS_NAMESAKE).setIfAbsent(ConcurrentHashMap.newKeySet());
-socket.attr(JOINS_NAMESAKE).get().add(asked.topicFilter());
-}
-}
+            if (asked.topicFilter().startsWith(namesake)) {
+                socket.attr(JOINS_NAMESAKE).setIfAbsent(ConcurrentHashMap.newKeySet());
+                socket.attr(JOINS_NAMESAKE).get().add(asked.topicFilter());
+            }
+        }
     }
 
     /** Artemis reports {@link StillInUse} as a failure of the UNSUBSCRIBE. */
@@ -89,47 +90,52 @@ socket.attr(JOINS_NAMESAKE).get().add(asked.topicFilter());
     }
 
     void onMayCreate(MQTTConnection client, SimpleString queue) {
-CREATING.set(new Creation(client, queue));
-}
+        CREATING.set(new Creation(client, queue));
+    }
 
-void beforeCreate(QueueConfiguration queue) throws ActiveMQSecurityException {
-Creation last = CREATING.get();
-CREATING.remove();
-if (last != null && last.queue.equals(queue.getName()) && server.getConfiguration().isClustered()) {
-List<String> resumed = resumedOn(last.queue, last.client);
-names.markNew(queue, isShared(last.client, last.queue, resumed), resumed.isEmpty());
-}
-}
+    void beforeCreate(QueueConfiguration queue) throws ActiveMQSecurityException {
+        Creation last = CREATING.get();
+        CREATING.remove();
+        if (last != null
+                && last.queue.equals(queue.getName())
+                && server.getConfiguration().isClustered()) {
+            List<String> resumed = resumedOn(last.queue, last.client);
+            names.markNew(queue, isShared(last.client, last.queue, resumed), resumed.isEmpty());
+        }
+    }
 
-/** Call it before the broker joins its peers. */
-void markStored() throws Exception {
-for (MQTTSessionState state : states().values()) {
-for (String filter : filtersOf(state).toList()) {
-names.markOld(queueOf(state.getClientId(), filter), MQTTUtil.isSharedSubscription(filter));
-}
-}
-}
+    /** Call it before the broker joins its peers. */
+    void markStored() throws Exception {
+        for (MQTTSessionState state : states().values()) {
+            for (String filter : filtersOf(state).toList()) {
+                names.markOld(queueOf(state.getClientId(), filter), MQTTUtil.isSharedSubscription(filter));
+            }
+        }
+    }
 
-private List<String> resumedOn(SimpleString queue, MQTTConnection client) {
-MQTTSessionState own = states().get(client.getClientID());
-return own == null ? List.of() : filtersOn(queue, own);
-}
+    private List<String> resumedOn(SimpleString queue, MQTTConnection client) {
+        MQTTSessionState own = states().get(client.getClientID());
+        return own == null ? List.of() : filtersOn(queue, own);
+    }
 
-private boolean isShared(MQTTConnection client, SimpleString queue, List<String> resumed) {
-if (!resumed.isEmpty()) {
-return MQTTUtil.isSharedSubscription(resumed.get(0));
-}
-String clientId = client.getClientID();
-return !queue.startsWith(queueOf(clientId, ""))
- || Objects.requireNonNullElse(socketOf(client).attr(JOINS_NAMESAKE).get(), Set.<String>of()).stream().anyMatch(filter -> queueOf(clientId, filter).equals(queue));
-}
+    private boolean isShared(MQTTConnection client, SimpleString queue, List<String> resumed) {
+        if (!resumed.isEmpty()) {
+            return MQTTUtil.isSharedSubscription(resumed.get(0));
+        }
+        String clientId = client.getClientID();
+        return !queue.startsWith(queueOf(clientId, ""))
+                || Objects.requireNonNullElse(
+                                socketOf(client).attr(JOINS_NAMESAKE).get(), Set.<String>of())
+                        .stream()
+                        .anyMatch(filter -> queueOf(clientId, filter).equals(queue));
+    }
 
-/** Refuses a new subscription that would get another session's messages. */
+    /** Refuses a new subscription that would get another session's messages. */
     void beforeConsumer(MQTTConnection client, SimpleString queue) throws ActiveMQSecurityException {
         String clientId = client.getClientID();
         SimpleString name = CompositeAddress.extractQueueName(queue);
-List<String> resumed = resumedOn(name, client);
-boolean isShared = isShared(client, name, resumed);
+        List<String> resumed = resumedOn(name, client);
+        boolean isShared = isShared(client, name, resumed);
         Queue found = server.locateQueue(name);
         boolean isAnycast = found != null && found.getRoutingType() == RoutingType.ANYCAST;
         if (!join(name, clientId, isShared, isAnycast || !resumed.isEmpty())) {

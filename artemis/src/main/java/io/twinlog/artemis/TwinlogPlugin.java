@@ -1,6 +1,5 @@
 package io.twinlog.artemis;
 
-import org.apache.activemq.artemis.core.postoffice.Binding;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.mqtt.MqttDecoder;
@@ -19,6 +18,7 @@ import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.core.persistence.OperationContext;
+import org.apache.activemq.artemis.core.postoffice.Binding;
 import org.apache.activemq.artemis.core.postoffice.RoutingStatus;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolHandler;
@@ -275,28 +275,31 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     @Override
     public void beforeCreateQueue(QueueConfiguration queue) throws ActiveMQException {
         Store open = store;
-if (open != null) { open.subscriptions.beforeCreate(queue); }
-withQueues(queues -> queues.beforeCreate(queue));
+        if (open != null) {
+            open.subscriptions.beforeCreate(queue);
+        }
+        withQueues(queues -> queues.beforeCreate(queue));
     }
 
-@Override
-public void beforeAddBinding(Binding binding) {
-Optional.ofNullable(store).ifPresent(open -> open.subscriptions.names.beforeAdd(binding));
-}
+    @Override
+    public void beforeAddBinding(Binding binding) {
+        Optional.ofNullable(store).ifPresent(open -> open.subscriptions.names.beforeAdd(binding));
+    }
 
     @Override
-public void afterAddBinding(Binding binding) throws ActiveMQException {
-Optional.ofNullable(store).ifPresent(open -> open.subscriptions.names.afterAdd(binding));
-withQueues(queues -> queues.onAdded(binding));
-}
+    public void afterAddBinding(Binding binding) throws ActiveMQException {
+        Optional.ofNullable(store).ifPresent(open -> open.subscriptions.names.afterAdd(binding));
+        withQueues(queues -> queues.onAdded(binding));
+    }
 
-@Override
-public void afterRemoveBinding(Binding binding, Transaction transaction, boolean deleteData) throws ActiveMQException {
-Optional.ofNullable(store).ifPresent(open -> open.subscriptions.names.afterRemove(binding));
-withQueues(queues -> queues.onRemoved(binding));
-}
+    @Override
+    public void afterRemoveBinding(Binding binding, Transaction transaction, boolean deleteData)
+            throws ActiveMQException {
+        Optional.ofNullable(store).ifPresent(open -> open.subscriptions.names.afterRemove(binding));
+        withQueues(queues -> queues.onRemoved(binding));
+    }
 
-private interface QueueHook {
+    private interface QueueHook {
         void run(SharedQueues queues) throws ActiveMQException;
     }
 

@@ -54,7 +54,9 @@ record Vetting(
                     return refusal;
                 }
                 Optional<MqttMessage> routed = route(client, user, speaksMqtt5);
-                boolean isRefused = routed.isEmpty() && hasOtherPlugins() && limits.withRoomFor(client.userName(), room, () -> pluginsRefuse(client, user));
+                boolean isRefused = routed.isEmpty()
+                        && hasOtherPlugins()
+                        && limits.withRoomFor(client.userName(), room, () -> pluginsRefuse(client, user));
                 if (isRefused || routed.isPresent()) {
                     limits.givePlaceUp(connection);
                 }
@@ -129,12 +131,12 @@ record Vetting(
     }
 
     private boolean hasOtherPlugins() {
-return !server.getBrokerSessionPlugins().stream().allMatch(TwinlogPlugin.class::isInstance);
-}
+        return !server.getBrokerSessionPlugins().stream().allMatch(TwinlogPlugin.class::isInstance);
+    }
 
-/** Plugins judge a client as its session is made, so they are shown one that is closed at once. */
+    /** Plugins judge a client as its session is made, so they are shown one that is closed at once. */
     private boolean pluginsRefuse(MqttConnectPayload client, @Nullable String user) {
-        
+
         try {
             server.createSession(
                             UUID.randomUUID().toString(),

@@ -1,35 +1,36 @@
 package io.twinlog.artemis;
 
-import java.util.stream.Stream;
-import io.twinlog.bugs.KnownBug;
-import java.util.UUID;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.twinlog.artemis.Fleet.patiently;
 import static io.twinlog.artemis.Fleet.await;
-import org.apache.activemq.artemis.core.client.impl.ClientSessionInternal;
-import org.apache.activemq.artemis.api.core.client.FailoverEventType;
+import static io.twinlog.artemis.Fleet.patiently;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.twinlog.artemis.Fleet.Artemis;
+import io.twinlog.bugs.KnownBug;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import org.apache.activemq.artemis.core.server.cluster.RemoteQueueBinding;
-import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ActiveMQNotConnectedException;
-import org.apache.activemq.artemis.core.client.impl.ClientSessionFactoryImpl;
-import org.apache.activemq.artemis.api.core.RoutingType;
+import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
+import org.apache.activemq.artemis.api.core.RoutingType;
+import org.apache.activemq.artemis.api.core.client.ClientConsumer;
 import org.apache.activemq.artemis.api.core.client.ClientMessage;
 import org.apache.activemq.artemis.api.core.client.ClientProducer;
-import org.apache.activemq.artemis.api.core.client.ClientConsumer;
 import org.apache.activemq.artemis.api.core.client.ClientSession;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
+import org.apache.activemq.artemis.api.core.client.FailoverEventType;
+import org.apache.activemq.artemis.core.client.impl.ClientSessionFactoryImpl;
+import org.apache.activemq.artemis.core.client.impl.ClientSessionInternal;
+import org.apache.activemq.artemis.core.server.cluster.RemoteQueueBinding;
 import org.junit.jupiter.api.AfterAll;
-import java.util.List;
-import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where the messages of shared queues go in a cluster of Artemis's own. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -55,7 +56,9 @@ class ClusteredQueuesTest {
     void aFormerOwnerDrawsNoMessagesWhileItWaits() throws Exception {
         String name = "jobs.single";
         ClientSession former = fleet.session(east, "office").start();
-        share(former, QueueConfiguration.of(name).setRoutingType(RoutingType.ANYCAST).setExclusive(true));
+        share(
+                former,
+                QueueConfiguration.of(name).setRoutingType(RoutingType.ANYCAST).setExclusive(true));
         ClientConsumer waiting = onceFree(former, name);
         var link = (ClientSessionFactoryImpl) former.getSessionFactory();
         link.setReconnectAttempts(5);
@@ -65,7 +68,10 @@ class ClusteredQueuesTest {
                 mayReturn.join();
             }
         });
-        east.server().getSessionByID(((ClientSessionInternal) former).getName()).getRemotingConnection().fail(new ActiveMQNotConnectedException());
+        east.server()
+                .getSessionByID(((ClientSessionInternal) former).getName())
+                .getRemotingConnection()
+                .fail(new ActiveMQNotConnectedException());
         ClientSession standby = fleet.session(west, "office").start();
         ClientConsumer owner = onceFree(standby, name);
         await(() -> east.server().locateQueue(name).getConsumerCount() == 0);
@@ -85,7 +91,12 @@ class ClusteredQueuesTest {
     @Test
     void anExclusiveCopyThatHasPassedMessagesOnServesItsNextOwner() throws Exception {
         String name = "jobs.turns";
-        patiently(() -> east.server().createQueue(QueueConfiguration.of(name).setRoutingType(RoutingType.ANYCAST).setExclusive(true), true));
+        patiently(() -> east.server()
+                .createQueue(
+                        QueueConfiguration.of(name)
+                                .setRoutingType(RoutingType.ANYCAST)
+                                .setExclusive(true),
+                        true));
         awaitCopies(name);
         for (List<Artemis> way : List.of(List.of(east, west), List.of(west, east))) {
             send(way.get(0), name, "job");
@@ -111,73 +122,83 @@ class ClusteredQueuesTest {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aNewSubscriptionGetsNothingOfADeletedOne(boolean whileDown) throws Exception {
-String name = "app.again." + whileDown;
-String topic = "jobs.again." + whileDown;
-QueueConfiguration subscription = QueueConfiguration.of(name).setAddress(topic);
-ClientSession subscriber = fleet.session(east, "office").start();
-share(subscriber, subscription);
-send(west, topic, "old");
+    @ValueSource(booleans = {false, true})
+    void aNewSubscriptionGetsNothingOfADeletedOne(boolean whileDown) throws Exception {
+        String name = "app.again." + whileDown;
+        String topic = "jobs.again." + whileDown;
+        QueueConfiguration subscription = QueueConfiguration.of(name).setAddress(topic);
+        ClientSession subscriber = fleet.session(east, "office").start();
+        share(subscriber, subscription);
+        send(west, topic, "old");
 
-if (whileDown) { west.server().stop(); }
-Fleet.delete(subscriber, name);
-patiently(() -> Fleet.declare(subscriber, subscription));
-if (whileDown) {
-west.server().start();
-} else {
-awaitWest();
-}
-send(west, topic, "new");
+        if (whileDown) {
+            west.server().stop();
+        }
+        Fleet.delete(subscriber, name);
+        patiently(() -> Fleet.declare(subscriber, subscription));
+        if (whileDown) {
+            west.server().start();
+        } else {
+            awaitWest();
+        }
+        send(west, topic, "new");
 
-assertThat(take(subscriber.createConsumer(name))).isEqualTo("new");
-await(() -> west.server().locateQueue("$twinlog-deleted." + name).getMessageCount() == 1);
-}
+        assertThat(take(subscriber.createConsumer(name))).isEqualTo("new");
+        await(() -> west.server().locateQueue("$twinlog-deleted." + name).getMessageCount() == 1);
+    }
 
-@Test
-@KnownBug(journal = "a-bridge-feeds-a-subscriptions-successor", failsWith = "the successor's first message")
-void aNewSubscriptionGetsNothingThatWaitedForAStoppedBroker() throws Exception {
-QueueConfiguration subscription = QueueConfiguration.of("app.late").setAddress("jobs.late");
-ClientSession subscriber = fleet.session(east, "office").start();
-share(subscriber, subscription);
-west.server().stop();
-Fleet.delete(subscriber, "app.late");
-send(east, "jobs.late", "between");
-patiently(() -> Fleet.declare(subscriber, subscription));
-west.server().start();
-awaitWest();
-await(() -> Stream.of(east.server().getClusterManager().getClusterConnection("pair").getBridges()).allMatch(bridge -> bridge.getQueue().getMessageCount() == 0));
-send(west, "jobs.late", "new");
+    @Test
+    @KnownBug(journal = "a-bridge-feeds-a-subscriptions-successor", failsWith = "the successor's first message")
+    void aNewSubscriptionGetsNothingThatWaitedForAStoppedBroker() throws Exception {
+        QueueConfiguration subscription = QueueConfiguration.of("app.late").setAddress("jobs.late");
+        ClientSession subscriber = fleet.session(east, "office").start();
+        share(subscriber, subscription);
+        west.server().stop();
+        Fleet.delete(subscriber, "app.late");
+        send(east, "jobs.late", "between");
+        patiently(() -> Fleet.declare(subscriber, subscription));
+        west.server().start();
+        awaitWest();
+        await(() -> Stream.of(east.server()
+                        .getClusterManager()
+                        .getClusterConnection("pair")
+                        .getBridges())
+                .allMatch(bridge -> bridge.getQueue().getMessageCount() == 0));
+        send(west, "jobs.late", "new");
 
-assertThat(take(subscriber.createConsumer("app.late"))).as("the successor's first message").isEqualTo("new");
-}
+        assertThat(take(subscriber.createConsumer("app.late")))
+                .as("the successor's first message")
+                .isEqualTo("new");
+    }
 
-@Test
-void aRestartLeavesTheBacklogOfASubscriptionThatWasOnceDeleted() throws Exception {
-QueueConfiguration subscription = QueueConfiguration.of("app.kept").setAddress("jobs.kept");
-ClientSession subscriber = fleet.session(east, "office").start();
-share(subscriber, subscription);
-Fleet.delete(subscriber, "app.kept");
-share(subscriber, subscription);
-send(west, "jobs.kept", "kept");
+    @Test
+    void aRestartLeavesTheBacklogOfASubscriptionThatWasOnceDeleted() throws Exception {
+        QueueConfiguration subscription = QueueConfiguration.of("app.kept").setAddress("jobs.kept");
+        ClientSession subscriber = fleet.session(east, "office").start();
+        share(subscriber, subscription);
+        Fleet.delete(subscriber, "app.kept");
+        share(subscriber, subscription);
+        send(west, "jobs.kept", "kept");
 
-west.server().stop();
-west.server().start();
+        west.server().stop();
+        west.server().start();
 
-assertThat(take(subscriber.createConsumer("app.kept"))).isEqualTo("kept");
-}
+        assertThat(take(subscriber.createConsumer("app.kept"))).isEqualTo("kept");
+    }
 
-/** Until it has dealt with every change so far. The first mark may be anywhere in a listing. */
-private static void awaitWest() throws Exception {
-for (int i = 0; i < 2; i++) {
-String mark = "jobs." + UUID.randomUUID();
-patiently(() -> east.server().createQueue(QueueConfiguration.of(mark), true));
-awaitCopies(mark);
-}
-}
+    /** Until it has dealt with every change so far. The first mark may be anywhere in a listing. */
+    private static void awaitWest() throws Exception {
+        for (int i = 0; i < 2; i++) {
+            String mark = "jobs." + UUID.randomUUID();
+            patiently(() -> east.server().createQueue(QueueConfiguration.of(mark), true));
+            awaitCopies(mark);
+        }
+    }
 
-private static int consumersBeyond(Artemis broker, String name) {
-        return broker.server().getPostOffice().getAllBindings()
+    private static int consumersBeyond(Artemis broker, String name) {
+        return broker.server()
+                .getPostOffice()
+                .getAllBindings()
                 .filter(any -> any.getRoutingName().toString().equals(name))
                 .mapToInt(any -> any instanceof RemoteQueueBinding peer ? peer.consumerCount() : 0)
                 .sum();
@@ -203,7 +224,8 @@ private static int consumersBeyond(Artemis broker, String name) {
     }
 
     private static void send(Artemis broker, String address, String text) throws Exception {
-        try (ClientSession session = fleet.session(broker, "office"); ClientProducer producer = session.createProducer(address)) {
+        try (ClientSession session = fleet.session(broker, "office");
+                ClientProducer producer = session.createProducer(address)) {
             producer.send(session.createMessage(true).putStringProperty("text", text));
         }
     }

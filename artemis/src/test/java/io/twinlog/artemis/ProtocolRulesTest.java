@@ -1,9 +1,5 @@
 package io.twinlog.artemis;
 
-import org.apache.activemq.artemis.core.server.ServerSession;
-import org.apache.activemq.artemis.core.server.plugin.ActiveMQServerSessionPlugin;
-import org.apache.activemq.artemis.api.core.SimpleString;
-import org.apache.activemq.artemis.core.settings.impl.ResourceLimitSettings;
 import static io.twinlog.artemis.Fleet.await;
 import static io.twinlog.artemis.Fleet.patiently;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -47,11 +43,15 @@ import org.apache.activemq.ActiveMQConnection;
 import org.apache.activemq.ActiveMQConnectionFactory;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.RoutingType;
+import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.api.core.client.ClientMessage;
 import org.apache.activemq.artemis.api.core.client.ClientSession;
 import org.apache.activemq.artemis.api.core.management.ManagementHelper;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
 import org.apache.activemq.artemis.core.protocol.mqtt.SubscriptionItem;
+import org.apache.activemq.artemis.core.server.ServerSession;
+import org.apache.activemq.artemis.core.server.plugin.ActiveMQServerSessionPlugin;
+import org.apache.activemq.artemis.core.settings.impl.ResourceLimitSettings;
 import org.apache.activemq.artemis.jms.client.ActiveMQJMSConnectionFactory;
 import org.apache.activemq.artemis.spi.core.security.jaas.GuestLoginModule;
 import org.apache.activemq.artemis.spi.core.security.jaas.JaasCallbackHandler;
@@ -412,32 +412,39 @@ class ProtocolRulesTest {
     }
 
     @Test
-void aClientThatAnotherPluginRefusesLeavesItsUsersLastSessionToTheOwner() throws Exception {
-fleet.addUser("single", "#");
-ResourceLimitSettings one = new ResourceLimitSettings();
-one.setMatch(SimpleString.of("single"));
-one.setMaxSessions(1);
-broker.server().getConfiguration().addResourceLimitSettings(one);
-BareClient owner = fleet.device(broker, "only", "single");
-ActiveMQServerSessionPlugin doorman = new ActiveMQServerSessionPlugin() {
-@Override
-public void afterCreateSession(ServerSession session) {
-if ("single".equals(session.getUsername())) {
-session.getRemotingConnection().destroy();
-}
-}
-};
-broker.server().registerBrokerPlugin(doorman);
-try (BareClient refused = new BareClient(broker.port())) {
-assertThat(refused.send(MqttMessageBuilders.connect().clientId("only").cleanSession(true).username("single").password(new byte[] {'k', 'e', 'y'}).build()).answer()).isNotZero();
-} finally {
-broker.server().unRegisterBrokerPlugin(doorman);
-}
+    void aClientThatAnotherPluginRefusesLeavesItsUsersLastSessionToTheOwner() throws Exception {
+        fleet.addUser("single", "#");
+        ResourceLimitSettings one = new ResourceLimitSettings();
+        one.setMatch(SimpleString.of("single"));
+        one.setMaxSessions(1);
+        broker.server().getConfiguration().addResourceLimitSettings(one);
+        BareClient owner = fleet.device(broker, "only", "single");
+        ActiveMQServerSessionPlugin doorman = new ActiveMQServerSessionPlugin() {
+            @Override
+            public void afterCreateSession(ServerSession session) {
+                if ("single".equals(session.getUsername())) {
+                    session.getRemotingConnection().destroy();
+                }
+            }
+        };
+        broker.server().registerBrokerPlugin(doorman);
+        try (BareClient refused = new BareClient(broker.port())) {
+            assertThat(refused.send(MqttMessageBuilders.connect()
+                                    .clientId("only")
+                                    .cleanSession(true)
+                                    .username("single")
+                                    .password(new byte[] {'k', 'e', 'y'})
+                                    .build())
+                            .answer())
+                    .isNotZero();
+        } finally {
+            broker.server().unRegisterBrokerPlugin(doorman);
+        }
 
-assertThat(owner.isLive()).isTrue();
-}
+        assertThat(owner.isLive()).isTrue();
+    }
 
-private static boolean passesWithNoConnection(String user) {
+    private static boolean passesWithNoConnection(String user) {
         TwinlogLoginModule module = new TwinlogLoginModule();
         module.initialize(
                 new javax.security.auth.Subject(),

@@ -299,31 +299,32 @@ class SharedQueuesTest {
                 "jobs.ring", queue -> queue.getRingSize() < 0 && !queue.isPurgeOnNoConsumers() && queue.isEnabled());
     }
 
-@Test
-void aSubscriberOfAnOutageUndoesNoLaterDeclaration() throws Exception {
-subscribeInAnOutageAndStopWest("app.orders");
-delete(operator, "app.orders");
-patiently(() -> Fleet.declare(operator, QueueConfiguration.of("app.orders").setAddress("jobs.new")));
+    @Test
+    void aSubscriberOfAnOutageUndoesNoLaterDeclaration() throws Exception {
+        subscribeInAnOutageAndStopWest("app.orders");
+        delete(operator, "app.orders");
+        patiently(() ->
+                Fleet.declare(operator, QueueConfiguration.of("app.orders").setAddress("jobs.new")));
 
-west.server().start();
+        west.server().start();
 
-awaitOnWest("app.orders", queue -> queue.getAddress().toString().equals("jobs.new"));
-}
+        awaitOnWest("app.orders", queue -> queue.getAddress().toString().equals("jobs.new"));
+    }
 
-@Test
-void aSubscriberOfAnOutageUndoesNoLaterDeletion() throws Exception {
-subscribeInAnOutageAndStopWest("app.ended");
-delete(operator, "app.ended");
+    @Test
+    void aSubscriberOfAnOutageUndoesNoLaterDeletion() throws Exception {
+        subscribeInAnOutageAndStopWest("app.ended");
+        delete(operator, "app.ended");
 
-west.server().start();
-awaitWest();
+        west.server().start();
+        awaitWest();
 
-await(() -> west.server().locateQueue("app.ended") == null);
-assertThat(east.server().locateQueue("app.ended")).isNull();
-}
+        await(() -> west.server().locateQueue("app.ended") == null);
+        assertThat(east.server().locateQueue("app.ended")).isNull();
+    }
 
-private static void subscribeInAnOutageAndStopWest(String name) throws Exception {
-share(QueueConfiguration.of(name).setAddress("jobs.old"));
+    private static void subscribeInAnOutageAndStopWest(String name) throws Exception {
+        share(QueueConfiguration.of(name).setAddress("jobs.old"));
         ClientSession subscriber = fleet.session(west, "office");
         FutureTask<Boolean> stop = new FutureTask<>(() -> {
             west.server().stop();
@@ -337,8 +338,8 @@ share(QueueConfiguration.of(name).setAddress("jobs.old"));
         } finally {
             fleet.cluster.resume("n1");
         }
-stop.get();
-}
+        stop.get();
+    }
 
     @Test
     void anOwnerThatReconnectsKeepsItsQueue() throws Exception {
@@ -436,30 +437,32 @@ stop.get();
     }
 
     @Test
-void aQueueThatArtemisDeletesWhileItIsIdleKeepsItsName() throws Exception {
-fleet.addUser("patient", "jobs/patient");
-west.server().createQueue(anycast("jobs.idle").setAutoCreated(true).setAutoDelete(false));
-ClientSession patient = fleet.session(east, "patient");
-patiently(() -> Fleet.declare(patient, anycast("jobs.idle").setAddress("jobs.patient")));
-awaitWest();
+    void aQueueThatArtemisDeletesWhileItIsIdleKeepsItsName() throws Exception {
+        fleet.addUser("patient", "jobs/patient");
+        west.server().createQueue(anycast("jobs.idle").setAutoCreated(true).setAutoDelete(false));
+        ClientSession patient = fleet.session(east, "patient");
+        patiently(() -> Fleet.declare(patient, anycast("jobs.idle").setAddress("jobs.patient")));
+        awaitWest();
 
-west.server().destroyQueue(SimpleString.of("jobs.idle"));
-west.server().stop();
-west.server().start();
-awaitWest();
+        west.server().destroyQueue(SimpleString.of("jobs.idle"));
+        west.server().stop();
+        west.server().start();
+        awaitWest();
 
-assertThat(west.server().locateQueue("jobs.idle")).isNull();
-}
+        assertThat(west.server().locateQueue("jobs.idle")).isNull();
+    }
 
-@Test
-void aSendIsRefusedIfAnotherAddressHasTheNameOfItsQueue() throws Exception {
-share(anycast("jobs.taken").setAddress("jobs.taker"));
-ClientSession sender = fleet.session(west, "office");
+    @Test
+    void aSendIsRefusedIfAnotherAddressHasTheNameOfItsQueue() throws Exception {
+        share(anycast("jobs.taken").setAddress("jobs.taker"));
+        ClientSession sender = fleet.session(west, "office");
 
-assertThatThrownBy(() -> sender.createProducer("jobs.taken").send(sender.createMessage(true).setRoutingType(RoutingType.ANYCAST))).hasMessageContaining("another address");
-}
+        assertThatThrownBy(() -> sender.createProducer("jobs.taken")
+                        .send(sender.createMessage(true).setRoutingType(RoutingType.ANYCAST)))
+                .hasMessageContaining("another address");
+    }
 
-@Test
+    @Test
     void aDeletionLeavesAnUnsharedQueueOnAnotherAddress() throws Exception {
         inherit(anycast("jobs.early"));
         west.server().stop();
@@ -490,7 +493,7 @@ assertThatThrownBy(() -> sender.createProducer("jobs.taken").send(sender.createM
                 .isInstanceOf(ActiveMQSecurityException.class);
 
         assertThat(west.server().locateQueue("app.passed").getConsumerCount()).isZero();
-west.server().locateQueue("app.passed").deleteAllReferences();
+        west.server().locateQueue("app.passed").deleteAllReferences();
         awaitOnWest("app.passed", queue -> queue.getAddress().toString().equals("jobs.next"));
     }
 

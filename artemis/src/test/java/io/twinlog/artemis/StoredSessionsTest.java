@@ -1,23 +1,14 @@
 package io.twinlog.artemis;
 
-import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
-import io.netty.handler.codec.mqtt.MqttFixedHeader;
-import io.netty.handler.codec.mqtt.MqttMessage;
-import org.apache.activemq.artemis.core.server.Queue;
-import org.apache.activemq.artemis.core.postoffice.QueueBinding;
-import org.apache.activemq.artemis.core.postoffice.Binding;
-import org.apache.activemq.artemis.api.core.SimpleString;
-import org.apache.activemq.artemis.api.core.QueueConfiguration;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.CompletableFuture;
-import org.apache.activemq.artemis.core.settings.impl.AddressSettings;
 import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
@@ -31,13 +22,22 @@ import io.twinlog.bugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.activemq.artemis.api.core.QueueConfiguration;
+import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.core.postoffice.Binding;
+import org.apache.activemq.artemis.core.postoffice.QueueBinding;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
+import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.settings.impl.AddressSettings;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whose each subscription's queue is, and how long it lasts. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -165,90 +165,107 @@ class StoredSessionsTest {
         assertThat(logins.followAgain(ended).verdict().join()).isEqualTo(Login.Verdict.BAD_USER);
     }
 
-@Test
-void anEndedSessionThatLingersSharesNoMessagesWithTheNext() throws Exception {
-east.server().getAddressSettingsRepository().addMatch("orders", new AddressSettings().setRedistributionDelay(0));
-sleeper("late", "orders");
-BareClient shop = fleet.device(east, "shop", "office");
-assertThat(shop.publish("orders", "old")).isTrue();
-// A broker that is cut off from Twinlog discards nothing either.
-CompletableFuture<Boolean> mayDiscard = new CompletableFuture<>();
-Fleet.await(() -> storeOf("shop").ids.reserve("late", mayDiscard, () -> {}));
-try {
-BareClient next = fleet.device(west, "late", "office");
-assertThat(next.subscribe("orders")).isTrue();
-awaitConsumers(east, "orders", 1);
-assertThat(shop.publish("orders", "new")).isTrue();
+    @Test
+    void anEndedSessionThatLingersSharesNoMessagesWithTheNext() throws Exception {
+        east.server()
+                .getAddressSettingsRepository()
+                .addMatch("orders", new AddressSettings().setRedistributionDelay(0));
+        sleeper("late", "orders");
+        BareClient shop = fleet.device(east, "shop", "office");
+        assertThat(shop.publish("orders", "old")).isTrue();
+        // A broker that is cut off from Twinlog discards nothing either.
+        CompletableFuture<Boolean> mayDiscard = new CompletableFuture<>();
+        Fleet.await(() -> storeOf("shop").ids.reserve("late", mayDiscard, () -> {}));
+        try {
+            BareClient next = fleet.device(west, "late", "office");
+            assertThat(next.subscribe("orders")).isTrue();
+            awaitConsumers(east, "orders", 1);
+            assertThat(shop.publish("orders", "new")).isTrue();
 
-assertThat(next.receive()).isEqualTo("new");
-Fleet.await(() -> east.server().locateQueue("late.orders").getMessageCount() == 2);
-} finally {
-mayDiscard.complete(true);
-}
-}
+            assertThat(next.receive()).isEqualTo("new");
+            Fleet.await(() -> east.server().locateQueue("late.orders").getMessageCount() == 2);
+        } finally {
+            mayDiscard.complete(true);
+        }
+    }
 
-@ParameterizedTest
-@ValueSource(strings = {"session", "group", "unmarked"})
-void aSessionAndAGroupOfOneNameShareNoMessagesAcrossBrokers(String first) throws Exception {
-String id = "gauge-" + first;
-String topic = "alerts-" + first;
-String group = "$share/" + id + "/" + topic;
-boolean groupIsFirst = first.equals("group");
-String early = groupIsFirst ? "member-" + first : id;
-sleeper(early, groupIsFirst ? group : topic);
-if (first.equals("unmarked")) {
-east.server().updateQueue(QueueConfiguration.of(id + "." + topic).setAddress(topic).setFilterString("1 = 1"));
-east.server().stop();
-east.server().start();
-}
-BareClient one = lasting(early);
-awaitConsumers(west, topic, 1);
-BareClient other = fleet.device(west, groupIsFirst ? id : "member-" + first, "office");
-assertThat(other.subscribe(groupIsFirst ? topic : group)).isTrue();
-awaitConsumers(east, topic, 2);
+    @ParameterizedTest
+    @ValueSource(strings = {"session", "group", "unmarked"})
+    void aSessionAndAGroupOfOneNameShareNoMessagesAcrossBrokers(String first) throws Exception {
+        String id = "gauge-" + first;
+        String topic = "alerts-" + first;
+        String group = "$share/" + id + "/" + topic;
+        boolean groupIsFirst = first.equals("group");
+        String early = groupIsFirst ? "member-" + first : id;
+        sleeper(early, groupIsFirst ? group : topic);
+        if (first.equals("unmarked")) {
+            east.server()
+                    .updateQueue(QueueConfiguration.of(id + "." + topic)
+                            .setAddress(topic)
+                            .setFilterString("1 = 1"));
+            east.server().stop();
+            east.server().start();
+        }
+        BareClient one = lasting(early);
+        awaitConsumers(west, topic, 1);
+        BareClient other = fleet.device(west, groupIsFirst ? id : "member-" + first, "office");
+        assertThat(other.subscribe(groupIsFirst ? topic : group)).isTrue();
+        awaitConsumers(east, topic, 2);
 
-for (Fleet.Artemis broker : List.of(east, west)) {
-assertThat(fleet.device(broker, "siren-" + first + broker.port(), "office").publish(topic, "fire")).isTrue();
-assertThat(one.receive()).isEqualTo("fire");
-assertThat(other.receive()).isEqualTo("fire");
-}
-}
+        for (Fleet.Artemis broker : List.of(east, west)) {
+            assertThat(fleet.device(broker, "siren-" + first + broker.port(), "office")
+                            .publish(topic, "fire"))
+                    .isTrue();
+            assertThat(one.receive()).isEqualTo("fire");
+            assertThat(other.receive()).isEqualTo("fire");
+        }
+    }
 
-@Test
-void aGroupWhoseNameIsTakenOnOneBrokerGetsEachMessageOnce() throws Exception {
-sleeper("picker", "$share/team/picks");
-Fleet.await(() -> west.queuesKnownAs("team.picks") == 1);
-west.server().createQueue(QueueConfiguration.of("team.picks").setAddress("elsewhere"));
-BareClient packer = fleet.device(west, "packer", "office");
-assertThat(packer.subscribe("$share/team/picks")).isTrue();
-awaitConsumers(east, "picks", 1);
+    @Test
+    void aGroupWhoseNameIsTakenOnOneBrokerGetsEachMessageOnce() throws Exception {
+        sleeper("picker", "$share/team/picks");
+        Fleet.await(() -> west.queuesKnownAs("team.picks") == 1);
+        west.server().createQueue(QueueConfiguration.of("team.picks").setAddress("elsewhere"));
+        BareClient packer = fleet.device(west, "packer", "office");
+        assertThat(packer.subscribe("$share/team/picks")).isTrue();
+        awaitConsumers(east, "picks", 1);
 
-for (Fleet.Artemis broker : List.of(west, east)) {
-assertThat(fleet.device(broker, "clerk" + broker.port(), "office").publish("picks", "one")).isTrue();
-assertThat(packer.receive()).isEqualTo("one");
-assertThat(broker.server().getPostOffice().getDirectBindings(SimpleString.of("picks")).stream().map(Binding::getRoutingName).distinct()).hasSize(1);
-}
-assertThat(east.server().locateQueue("team.picks").getMessageCount()).isZero();
-}
+        for (Fleet.Artemis broker : List.of(west, east)) {
+            assertThat(fleet.device(broker, "clerk" + broker.port(), "office").publish("picks", "one"))
+                    .isTrue();
+            assertThat(packer.receive()).isEqualTo("one");
+            assertThat(broker.server().getPostOffice().getDirectBindings(SimpleString.of("picks")).stream()
+                            .map(Binding::getRoutingName)
+                            .distinct())
+                    .hasSize(1);
+        }
+        assertThat(east.server().locateQueue("team.picks").getMessageCount()).isZero();
+    }
 
-private static void awaitConsumers(Fleet.Artemis broker, String address, int count) {
-Fleet.await(() -> broker.server().getPostOffice().getAllBindings()
- .filter(any -> any.getAddress().toString().equals(address) && any.isConnected())
- .mapToInt(queue -> ((QueueBinding) queue).consumerCount()).sum() == count);
-}
+    private static void awaitConsumers(Fleet.Artemis broker, String address, int count) {
+        Fleet.await(() -> broker.server()
+                        .getPostOffice()
+                        .getAllBindings()
+                        .filter(any -> any.getAddress().toString().equals(address) && any.isConnected())
+                        .mapToInt(queue -> ((QueueBinding) queue).consumerCount())
+                        .sum()
+                == count);
+    }
 
-private static Store storeOf(String clientOfEast) {
-return TwinlogPlugin.storeOf("fleet", MQTTStateManager.getInstance(east.server()).getConnectedClient(clientOfEast)).orElseThrow();
-}
+    private static Store storeOf(String clientOfEast) {
+        return TwinlogPlugin.storeOf(
+                        "fleet", MQTTStateManager.getInstance(east.server()).getConnectedClient(clientOfEast))
+                .orElseThrow();
+    }
 
     @Test
     void aDelayedWillIsDroppedIfItsDeviceIsOrHasBeenOnAnotherBroker() throws Exception {
         BareClient heir = fleet.device(east, "heir", "office");
         assertThat(heir.subscribe("wills")).isTrue();
-DelayedWills wills = storeOf("heir").wills;
+        DelayedWills wills = storeOf("heir").wills;
         List<String> devices = List.of("mover", "visitor", "lost");
         for (String clientId : devices) {
-leaveAWill(clientId, "wills");
+            leaveAWill(clientId, "wills");
         }
 
         BareClient.admitted(west.port(), as("visitor").build()).close();
@@ -265,43 +282,48 @@ leaveAWill(clientId, "wills");
     }
 
     @Test
-void aDelayedWillWaitsOutAnOutageThoughItsSessionEnds() throws Exception {
-BareClient heir = fleet.device(east, "notary", "office");
-assertThat(heir.subscribe("estates")).isTrue();
-List<String> devices = List.of("survivor", "victim");
-for (String clientId : devices) {
-leaveAWill(clientId, "estates");
-}
-var survivor = StoredSession.of(east.server(), "survivor").orElseThrow().state();
-Queue estates = east.server().locateQueue("notary.estates");
+    void aDelayedWillWaitsOutAnOutageThoughItsSessionEnds() throws Exception {
+        BareClient heir = fleet.device(east, "notary", "office");
+        assertThat(heir.subscribe("estates")).isTrue();
+        List<String> devices = List.of("survivor", "victim");
+        for (String clientId : devices) {
+            leaveAWill(clientId, "estates");
+        }
+        var survivor = StoredSession.of(east.server(), "survivor").orElseThrow().state();
+        Queue estates = east.server().locateQueue("notary.estates");
 
-// Its will cannot be sent meanwhile, however long it takes to come back.
-synchronized (survivor) {
-fleet.cluster.pause("n1");
-try {
-for (String clientId : devices) {
-StoredSession.of(east.server(), clientId).orElseThrow().discard();
-}
-} finally {
-fleet.cluster.resume("n1");
-}
-fleet.opened(BareClient.admitted(west.port(), as("survivor").build()));
-Fleet.await(() -> storeOf("notary").wills.hasMoved(survivor));
-}
+        // Its will cannot be sent meanwhile, however long it takes to come back.
+        synchronized (survivor) {
+            fleet.cluster.pause("n1");
+            try {
+                for (String clientId : devices) {
+                    StoredSession.of(east.server(), clientId).orElseThrow().discard();
+                }
+            } finally {
+                fleet.cluster.resume("n1");
+            }
+            fleet.opened(BareClient.admitted(west.port(), as("survivor").build()));
+            Fleet.await(() -> storeOf("notary").wills.hasMoved(survivor));
+        }
 
-assertThat(heir.receive()).isEqualTo("victim");
-Fleet.await(() -> !storeOf("notary").wills.holdsAny());
-assertThat(estates.getMessagesAdded()).isOne();
-}
+        assertThat(heir.receive()).isEqualTo("victim");
+        Fleet.await(() -> !storeOf("notary").wills.holdsAny());
+        assertThat(estates.getMessagesAdded()).isOne();
+    }
 
-private static void leaveAWill(String clientId, String topic) throws IOException {
-var connect = as(clientId).protocolVersion(MqttVersion.MQTT_5).properties(anHour(MqttPropertyType.SESSION_EXPIRY_INTERVAL))
- .willFlag(true).willTopic(topic).willMessage(clientId.getBytes(UTF_8)).willProperties(anHour(MqttPropertyType.WILL_DELAY_INTERVAL));
-BareClient.admitted(east.port(), connect.build()).close();
-awaitAbsence(clientId);
-}
+    private static void leaveAWill(String clientId, String topic) throws IOException {
+        var connect = as(clientId)
+                .protocolVersion(MqttVersion.MQTT_5)
+                .properties(anHour(MqttPropertyType.SESSION_EXPIRY_INTERVAL))
+                .willFlag(true)
+                .willTopic(topic)
+                .willMessage(clientId.getBytes(UTF_8))
+                .willProperties(anHour(MqttPropertyType.WILL_DELAY_INTERVAL));
+        BareClient.admitted(east.port(), connect.build()).close();
+        awaitAbsence(clientId);
+    }
 
-@Test
+    @Test
     @KnownBug(journal = "qos-2-is-repeated-at-another-broker", failsWith = "the message after the repeat")
     void aMessageOfQos2ThatIsRepeatedAtAnotherBrokerArrivesOnce() throws Exception {
         BareClient reader = fleet.device(east, "ledger", "office");
@@ -325,22 +347,38 @@ awaitAbsence(clientId);
     }
 
     @Test
-@KnownBug(journal = "qos-2-is-repeated-at-another-broker", failsWith = "the message with a number that is free again")
-void aNumberThatWasReleasedAtAnotherBrokerIsFree() throws Exception {
-BareClient reader = fleet.device(east, "books", "office");
-assertThat(reader.subscribe("fares")).isTrue();
-var fare = MqttMessageBuilders.publish().topicName("fares").qos(MqttQoS.EXACTLY_ONCE).messageId(7);
-lasting("bus").send(fare.payload(Unpooled.copiedBuffer("first", UTF_8)).build());
-assertThat(reader.receive()).isEqualTo("first");
-var release = new MqttMessage(new MqttFixedHeader(MqttMessageType.PUBREL, false, MqttQoS.AT_LEAST_ONCE, false, 2), MqttMessageIdVariableHeader.from(7));
-assertThat(fleet.opened(BareClient.admitted(west.port(), as("bus").build())).send(release).next(MqttMessageType.PUBCOMP)).isPresent();
+    @KnownBug(
+            journal = "qos-2-is-repeated-at-another-broker",
+            failsWith = "the message with a number that is free again")
+    void aNumberThatWasReleasedAtAnotherBrokerIsFree() throws Exception {
+        BareClient reader = fleet.device(east, "books", "office");
+        assertThat(reader.subscribe("fares")).isTrue();
+        var fare = MqttMessageBuilders.publish()
+                .topicName("fares")
+                .qos(MqttQoS.EXACTLY_ONCE)
+                .messageId(7);
+        lasting("bus").send(fare.payload(Unpooled.copiedBuffer("first", UTF_8)).build());
+        assertThat(reader.receive()).isEqualTo("first");
+        var release = new MqttMessage(
+                new MqttFixedHeader(MqttMessageType.PUBREL, false, MqttQoS.AT_LEAST_ONCE, false, 2),
+                MqttMessageIdVariableHeader.from(7));
+        assertThat(fleet.opened(BareClient.admitted(west.port(), as("bus").build()))
+                        .send(release)
+                        .next(MqttMessageType.PUBCOMP))
+                .isPresent();
 
-assertThat(lasting("bus").send(fare.payload(Unpooled.copiedBuffer("second", UTF_8)).build()).publish("fares", "end")).isTrue();
+        assertThat(lasting("bus")
+                        .send(fare.payload(Unpooled.copiedBuffer("second", UTF_8))
+                                .build())
+                        .publish("fares", "end"))
+                .isTrue();
 
-assertThat(reader.receive()).as("the message with a number that is free again").isEqualTo("second");
-}
+        assertThat(reader.receive())
+                .as("the message with a number that is free again")
+                .isEqualTo("second");
+    }
 
-private static MqttProperties anHour(MqttPropertyType interval) {
+    private static MqttProperties anHour(MqttPropertyType interval) {
         MqttProperties properties = new MqttProperties();
         properties.add(new MqttProperties.IntegerProperty(interval.value(), 3600));
         return properties;

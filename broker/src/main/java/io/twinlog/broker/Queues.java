@@ -1,24 +1,24 @@
 package io.twinlog.broker;
 
-import io.twinlog.protocol.Table;
-import io.twinlog.client.RowStep;
-import static io.twinlog.protocol.ColumnType.INT64;
-import static io.twinlog.client.Terms.sum;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.Terms.any;
 import static io.twinlog.client.Terms.equal;
 import static io.twinlog.client.Terms.not;
+import static io.twinlog.client.Terms.sum;
 import static io.twinlog.client.Terms.value;
+import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.protocol.ColumnType.STRING;
 
 import io.twinlog.client.Arguments;
+import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.program.Expression;
@@ -72,7 +72,8 @@ public final class Queues implements AutoCloseable {
     public record Entry(
             @Nullable String definition,
             @Nullable String user,
-            @Nullable String deletedFrom, long deletions) {}
+            @Nullable String deletedFrom,
+            long deletions) {}
 
     /** The connection that asks to own a queue. */
     public record Applicant(@Nullable String user, String address, Listener listener) {}
@@ -115,7 +116,11 @@ public final class Queues implements AutoCloseable {
                 .thenCompose(created -> BrokerTables.addColumns(
                         db,
                         tableOf(tables),
-                        TableChange.NONE.add("user", STRING).add("deletedFrom", STRING).add("deletedAt", INT64).add("deletions", INT64)))
+                        TableChange.NONE
+                                .add("user", STRING)
+                                .add("deletedFrom", STRING)
+                                .add("deletedAt", INT64)
+                                .add("deletions", INT64)))
                 .thenCompose(created -> ownersIn(db, tables, "").createTablesAsync());
     }
 
@@ -135,14 +140,21 @@ public final class Queues implements AutoCloseable {
 
     /** Gives the definition that the row had. */
     private static Expression put(Steps steps, String table, Expression queue, Expression definition, Expression user) {
-        return count(steps, table, queue, 0, steps.put(table, with("name", queue).and("definition", definition).and("user", user)));
-}
+        return count(
+                steps,
+                table,
+                queue,
+                0,
+                steps.put(
+                        table, with("name", queue).and("definition", definition).and("user", user)));
+    }
 
-/** Carries the count of deletions over a put. Gives the definition that the row had. */
-private static Expression count(Steps steps, String table, Expression queue, long more, RowStep put) {
-steps.update(table, with("name", queue).and("deletions", sum(put.quiet().column("deletions"), value(more)))).quiet();
-return put.column("definition");
-}
+    /** Carries the count of deletions over a put. Gives the definition that the row had. */
+    private static Expression count(Steps steps, String table, Expression queue, long more, RowStep put) {
+        steps.update(table, with("name", queue).and("deletions", sum(put.quiet().column("deletions"), value(more))))
+                .quiet();
+        return put.column("definition");
+    }
 
     private static void requireNoneBut(Expression expected, Steps steps, Expression former) {
         steps.when(not(any(equal(former, NULL), equal(former, expected))), () -> steps.abort(DIFFERS));
@@ -208,8 +220,11 @@ return put.column("definition");
     /** It fails with {@link Denied} if the queue has another definition. */
     public CompletableFuture<?> delete(String queue, @Nullable String definition, String address) {
         Steps steps = new Steps();
-        RowStep put = steps.put(table, with("name", queue).and("deletedFrom", address).and("deletedAt", System.currentTimeMillis())).ttl(DELETION_IS_KEPT);
-Expression former = count(steps, table, value(queue), 1, put);
+        RowStep put = steps.put(
+                        table,
+                        with("name", queue).and("deletedFrom", address).and("deletedAt", System.currentTimeMillis()))
+                .ttl(DELETION_IS_KEPT);
+        Expression former = count(steps, table, value(queue), 1, put);
         requireNoneBut(value(Rows.valueOf(definition)), steps, former);
         return broker.db().runAsync(steps).exceptionallyCompose(Queues::explain);
     }
@@ -228,22 +243,28 @@ Expression former = count(steps, table, value(queue), 1, put);
                 .reads()
                 .getAsync(table, with("name", queue))
                 .thenApply(found -> found.map(row -> new Entry(
-                        Rows.text(row, "definition"), Rows.text(row, "user"), Rows.text(row, "deletedFrom"), Rows.has(row, "deletions") ? row.getLong("deletions") : 0)));
-}
+                        Rows.text(row, "definition"),
+                        Rows.text(row, "user"),
+                        Rows.text(row, "deletedFrom"),
+                        Rows.has(row, "deletions") ? row.getLong("deletions") : 0)));
+    }
 
-/**
+    /**
      * Whether the queue was surely deleted after this time of the caller's clock. It blocks. Two clocks must say so, since the deleter's
      * may be wrong, and the cluster's stands still while all its machines are down.
      */
-public boolean wasDeletedAfter(String queue, long millis) {
-Twinlog db = broker.db();
-long age = System.currentTimeMillis() - millis;
-return db.reads().getAsync(table, with("name", queue)).join()
- .filter(row -> Rows.has(row, "deletedAt") && row.getLong("deletedAt") > millis)
- .filter(row -> row.table().expires() && !row.isNull(Table.TTL))
- .filter(row -> row.getLong(Table.TTL) - DELETION_IS_KEPT.toMillis() > db.tables().expiryTimeMillis(row.table()) - age)
- .isPresent();
-}
+    public boolean wasDeletedAfter(String queue, long millis) {
+        Twinlog db = broker.db();
+        long age = System.currentTimeMillis() - millis;
+        return db.reads()
+                .getAsync(table, with("name", queue))
+                .join()
+                .filter(row -> Rows.has(row, "deletedAt") && row.getLong("deletedAt") > millis)
+                .filter(row -> row.table().expires() && !row.isNull(Table.TTL))
+                .filter(row -> row.getLong(Table.TTL) - DELETION_IS_KEPT.toMillis()
+                        > db.tables().expiryTimeMillis(row.table()) - age)
+                .isPresent();
+    }
 
     private void catchUp() {
         if (!attempt("Queues cannot be shared", this::open)) {

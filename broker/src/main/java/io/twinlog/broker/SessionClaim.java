@@ -1,10 +1,10 @@
 package io.twinlog.broker;
 
-import java.util.Optional;
 import io.twinlog.registry.Claimant;
 import io.twinlog.registry.Registration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -102,17 +102,19 @@ public final class SessionClaim {
     }
 
     /** A text that is the same for all the sessions since the last clean start that ended one, which may be this request. */
-public Optional<String> lastCleanStart() {
-Holders next = request.cleanStart() ? holders.afterCleanStart(List.of(broker.name()), admittedAt(), request.keepsSession()) : holders;
-return Optional.ofNullable(next.endedAt()).map(Moment::toString);
-}
+    public Optional<String> lastCleanStart() {
+        Holders next = request.cleanStart()
+                ? holders.afterCleanStart(List.of(broker.name()), admittedAt(), request.keepsSession())
+                : holders;
+        return Optional.ofNullable(next.endedAt()).map(Moment::toString);
+    }
 
-/** Whether another broker has yet to discard a session that an earlier request ended. */
-public boolean hasOlderMarks() {
-return holders.staleBrokers(null).stream().anyMatch(other -> !other.equals(broker.name()));
-}
+    /** Whether another broker has yet to discard a session that an earlier request ended. */
+    public boolean hasOlderMarks() {
+        return holders.staleBrokers(null).stream().anyMatch(other -> !other.equals(broker.name()));
+    }
 
-List<String> staleOn() {
+    List<String> staleOn() {
         return holders.isEmpty() ? List.of() : holders.staleBrokers(request.cleanStart() ? broker.name() : null);
     }
 
