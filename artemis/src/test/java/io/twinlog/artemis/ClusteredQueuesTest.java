@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ActiveMQNotConnectedException;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
@@ -23,6 +22,7 @@ import org.apache.activemq.artemis.api.core.client.ClientSession;
 import org.apache.activemq.artemis.api.core.client.FailoverEventType;
 import org.apache.activemq.artemis.core.client.impl.ClientSessionFactoryImpl;
 import org.apache.activemq.artemis.core.client.impl.ClientSessionInternal;
+import org.apache.activemq.artemis.core.server.Queue;
 import org.apache.activemq.artemis.core.server.cluster.RemoteQueueBinding;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -149,21 +149,23 @@ class ClusteredQueuesTest {
 
     @Test
     @KnownBug(journal = "a-bridge-feeds-a-subscriptions-successor", failsWith = "the successor's first message")
-    void aNewSubscriptionGetsNothingThatWaitedForAStoppedBroker() throws Exception {
+    void aNewSubscriptionGetsNothingThatWaitedInABridge() throws Exception {
         QueueConfiguration subscription = QueueConfiguration.of("app.late").setAddress("jobs.late");
         ClientSession subscriber = fleet.session(east, "office").start();
         share(subscriber, subscription);
-        west.server().stop();
+        send(west, "jobs.late", "old");
+        Queue bridge = east.server()
+                .getClusterManager()
+                .getClusterConnection("pair")
+                .getBridges()[0]
+                .getQueue();
+        bridge.pause();
         Fleet.delete(subscriber, "app.late");
         send(east, "jobs.late", "between");
         patiently(() -> Fleet.declare(subscriber, subscription));
-        west.server().start();
         awaitWest();
-        await(() -> Stream.of(east.server()
-                        .getClusterManager()
-                        .getClusterConnection("pair")
-                        .getBridges())
-                .allMatch(bridge -> bridge.getQueue().getMessageCount() == 0));
+        bridge.resume();
+        await(() -> west.server().locateQueue("app.late").getMessagesAdded() == 2);
         send(west, "jobs.late", "new");
 
         assertThat(take(subscriber.createConsumer("app.late")))

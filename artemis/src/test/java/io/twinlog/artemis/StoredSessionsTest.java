@@ -22,7 +22,6 @@ import io.twinlog.bugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.SimpleString;
@@ -174,9 +173,7 @@ class StoredSessionsTest {
         BareClient shop = fleet.device(east, "shop", "office");
         assertThat(shop.publish("orders", "old")).isTrue();
         // A broker that is cut off from Twinlog discards nothing either.
-        CompletableFuture<Boolean> mayDiscard = new CompletableFuture<>();
-        Fleet.await(() -> storeOf("shop").ids.reserve("late", mayDiscard, () -> {}));
-        try {
+        synchronized (StoredSession.of(east.server(), "late").orElseThrow().state()) {
             BareClient next = fleet.device(west, "late", "office");
             assertThat(next.subscribe("orders")).isTrue();
             awaitConsumers(east, "orders", 1);
@@ -184,8 +181,6 @@ class StoredSessionsTest {
 
             assertThat(next.receive()).isEqualTo("new");
             Fleet.await(() -> east.server().locateQueue("late.orders").getMessageCount() == 2);
-        } finally {
-            mayDiscard.complete(true);
         }
     }
 
