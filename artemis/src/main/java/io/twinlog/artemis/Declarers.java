@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import io.twinlog.broker.Queues;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.Logins;
 import io.twinlog.broker.policy.Rights;
@@ -11,8 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the user that declared a queue on another broker may do on this one. */
 record Declarers(ActiveMQServer server, Logins logins) {
-    /** In place of a user that was not recorded. It may delete nothing. */
-    static final String UNKNOWN = "";
+    
 
     /**
      * It waits for Twinlog. A user that has no row there may not, since only its own login would show its roles.
@@ -22,7 +22,7 @@ record Declarers(ActiveMQServer server, Logins logins) {
     boolean mayDelete(@Nullable String user, QueueConfiguration queue) {
         if (user == null || !server.getSecurityStore().isSecurityEnabled()) {
             return true;
-        } else if (user.equals(UNKNOWN)) {
+        } else if (user.equals(Queues.UNKNOWN_USER)) {
             return false;
         }
         Login login = logins.follow(user, () -> {});

@@ -409,7 +409,7 @@ final class SharedQueues implements AutoCloseable {
                     && definition == null
                     && (came == null || !queues.wasDeletedAfter(name, Long.parseLong(came)))) {
                 clusteredCopy(name).ifPresent(copy -> backlogs.keep(copy, deletions));
-                queues.declare(name, wanted, Declarers.UNKNOWN).join();
+                queues.declare(name, wanted, Queues.UNKNOWN_USER).join();
                 definition = wanted;
             }
             resumed.remove(name);

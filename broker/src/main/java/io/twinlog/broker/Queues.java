@@ -52,7 +52,11 @@ public final class Queues implements AutoCloseable {
     private static final Duration DELETION_IS_KEPT = Duration.ofDays(30);
     private static final String DIFFERS = "the queue exists with another definition";
     public static final String IN_USE = "the queue is exclusive, and another connection owns it";
-    private static final Expression NULL = value(Value.NULL);
+    
+/** In place of a user that was not recorded. */
+public static final String UNKNOWN_USER = "";
+
+private static final Expression NULL = value(Value.NULL);
 
     /** The broker's own queues. It is called on one thread, and may block. */
     @FunctionalInterface
@@ -62,7 +66,7 @@ public final class Queues implements AutoCloseable {
     }
 
     /**
-     * A broker of 0.6.0 writes only the definition.
+     * A broker of 0.6.0 writes only the definition, so its user is {@link #UNKNOWN_USER}.
      *
      * @param definition null if the queue was deleted
      * @param user the one that declared it, or null for an operator
@@ -244,7 +248,7 @@ public final class Queues implements AutoCloseable {
                 .getAsync(table, with("name", queue))
                 .thenApply(found -> found.map(row -> new Entry(
                         Rows.text(row, "definition"),
-                        Rows.text(row, "user"),
+                        Rows.has(row, "deletions") ? Rows.text(row, "user") : UNKNOWN_USER,
                         Rows.text(row, "deletedFrom"),
                         Rows.has(row, "deletions") ? row.getLong("deletions") : 0)));
     }
