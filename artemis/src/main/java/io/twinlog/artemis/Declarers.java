@@ -1,8 +1,8 @@
 package io.twinlog.artemis;
 
-import io.twinlog.broker.Queues;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.Logins;
+import io.twinlog.broker.Queues;
 import io.twinlog.broker.policy.Rights;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.core.security.CheckType;
@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the user that declared a queue on another broker may do on this one. */
 record Declarers(ActiveMQServer server, Logins logins) {
-    
 
     /**
      * It waits for Twinlog. A user that has no row there may not, since only its own login would show its roles.

@@ -437,16 +437,24 @@ class SharedQueuesTest {
     }
 
     @Test
-void aDeclarerThatAnOldPluginDidNotRecordIsNoOperator() throws Exception {
-west.server().createQueue(anycast("jobs.wage").setAutoCreated(true).setAutoDelete(false));
+    void aDeclarerThatAnOldPluginDidNotRecordIsNoOperator() throws Exception {
+        west.server().createQueue(anycast("jobs.wage").setAutoCreated(true).setAutoDelete(false));
 
-fleet.db.put("fleet_queues", with("name", "jobs.wage").and("definition", anycast("jobs.wage").setAddress("jobs.stranger").setAutoCreateAddress(true).toJSON()));
-awaitWest();
+        fleet.db.put(
+                "fleet_queues",
+                with("name", "jobs.wage")
+                        .and(
+                                "definition",
+                                anycast("jobs.wage")
+                                        .setAddress("jobs.stranger")
+                                        .setAutoCreateAddress(true)
+                                        .toJSON()));
+        awaitWest();
 
-assertThat(addressOn(west, "jobs.wage")).isEqualTo("jobs.wage");
-}
+        assertThat(addressOn(west, "jobs.wage")).isEqualTo("jobs.wage");
+    }
 
-@Test
+    @Test
     void aQueueThatArtemisDeletesWhileItIsIdleKeepsItsName() throws Exception {
         fleet.addUser("patient", "jobs/patient");
         west.server().createQueue(anycast("jobs.idle").setAutoCreated(true).setAutoDelete(false));

@@ -52,11 +52,11 @@ public final class Queues implements AutoCloseable {
     private static final Duration DELETION_IS_KEPT = Duration.ofDays(30);
     private static final String DIFFERS = "the queue exists with another definition";
     public static final String IN_USE = "the queue is exclusive, and another connection owns it";
-    
-/** In place of a user that was not recorded. */
-public static final String UNKNOWN_USER = "";
 
-private static final Expression NULL = value(Value.NULL);
+    /** In place of a user that was not recorded. */
+    public static final String UNKNOWN_USER = "";
+
+    private static final Expression NULL = value(Value.NULL);
 
     /** The broker's own queues. It is called on one thread, and may block. */
     @FunctionalInterface
