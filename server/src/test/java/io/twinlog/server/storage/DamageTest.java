@@ -297,6 +297,8 @@ class DamageTest {
                     page -> assertThat(page.rows()).isEmpty());
 
             assertThat(tables.awaitFault()).isEqualTo(Store.Fault.UNREAD_DAMAGE);
+            tables.write(new WriteBatch().put(bytes("zz"), bytes("later")), false);
+            assertThat(tables.faults).containsOnly(Store.Fault.UNREAD_DAMAGE);
         }
     }
 
