@@ -21,6 +21,9 @@ public final class ClientCore {
     private static final Reply.Failed NO_ROOM =
             new Reply.Failed(0, 0, ErrorCode.OVERLOADED, "this node has no room for another large answer");
 
+    /** A look for that room costs no node anything, and others wait behind the call, so its pauses stay short. */
+    private static final int ROOM_DOUBLINGS = 3;
+
     /** Hears of what affects more than one call. */
     public interface Observer {
         /** Reports each change of epoch, but not the first epoch that the client sees. */
@@ -123,7 +126,7 @@ public final class ClientCore {
             call.abandon(false, CLOSED);
             return;
         } else if (!call.hasRoomForResults()) {
-            retryOrFail(call, NO_ROOM, true);
+            retryOrFail(call, NO_ROOM, true, ROOM_DOUBLINGS);
             return;
         }
         earliestDeadline = Math.min(earliestDeadline, call.deadline);
@@ -179,13 +182,13 @@ public final class ClientCore {
         if (code == ErrorCode.OVERLOADED && retryRefusals && call.place > 0) {
             session.slowDown(call);
         }
-        retryOrFail(call, failed, passing);
+        retryOrFail(call, failed, passing, Integer.MAX_VALUE);
     }
 
-    private void retryOrFail(Call call, Reply.Failed failed, boolean passing) {
+    private void retryOrFail(Call call, Reply.Failed failed, boolean passing, int mostDoublings) {
         // A failed part has ended its transaction, which must start again from the top.
         if (passing && (retryRefusals || call.asksLateNames()) && !closed && !(call.command instanceof Command.Part)) {
-            call.retryAt = timing.now() + timing.backoff(call.retries++);
+            call.retryAt = timing.now() + timing.backoff(Math.min(call.retries++, mostDoublings));
             if (call.retryAt < call.runBy()) {
                 call.lastRefusal = failed;
                 backingOff.add(call);

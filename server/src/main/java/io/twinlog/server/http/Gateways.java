@@ -50,6 +50,7 @@ final class Gateways {
     private final NodeHandle node;
     private final EventLoop thread;
     private final Holdings holdings;
+    private final AnswerRoom.Shared answers;
     private final int limit;
     private final boolean needsCredentials;
     /** The one that was used last comes last. */
@@ -58,10 +59,11 @@ final class Gateways {
     /** Those whose credential has changed, and that still have requests. They take no new ones. */
     private final Set<Gateway> superseded = new HashSet<>();
 
-    Gateways(NodeHandle node, EventLoop thread, Holdings holdings, int limit) {
+    Gateways(NodeHandle node, EventLoop thread, Holdings holdings, AnswerRoom.Shared answers, int limit) {
         this.node = node;
         this.thread = thread;
         this.holdings = holdings;
+        this.answers = answers;
         this.limit = limit;
         this.needsCredentials = node.authenticator() != Authenticator.OPEN;
     }
@@ -69,9 +71,7 @@ final class Gateways {
     /** Null below feature level 6, where the lock manager may not know how to keep to it. */
     @Nullable
     AnswerRoom newAnswerRoom(@Nullable Program program) {
-        return node.workerGroup().featureLevel() >= FeatureLevel.RELEASE_0_7
-                ? new AnswerRoom(node.workerGroup().budget.http(), program)
-                : null;
+        return node.workerGroup().featureLevel() >= FeatureLevel.RELEASE_0_7 ? new AnswerRoom(answers, program) : null;
     }
 
     Authenticator authenticator() {

@@ -63,9 +63,12 @@ public final class HttpServer implements AutoCloseable {
                 new Catalog(DROPPED_COLUMNS), new WatchQuota(budget.http().results()));
         // A client has one socket, to the lock manager, and needs more only while it looks for the next.
         int clients = Math.max(1, Math.min(MOST_CLIENTS, files.ownClientSockets() / 2) / THREADS);
+        AnswerRoom.Shared answers =
+                new AnswerRoom.Shared(node.workerGroup().budget.http().results());
         for (EventExecutor each : threads) {
             EventLoop thread = (EventLoop) each;
-            byThread.put(thread, new HttpThread(thread, shared, new Gateways(node, thread, holdings, clients)));
+            byThread.put(
+                    thread, new HttpThread(thread, shared, new Gateways(node, thread, holdings, answers, clients)));
         }
         var server = new ServerBootstrap()
                 .group(threads)

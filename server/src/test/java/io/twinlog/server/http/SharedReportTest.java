@@ -55,7 +55,7 @@ class SharedReportTest {
         Router router = new Router();
         new OperatorRoutes(node, new Drain(), List::of).addTo(router);
         HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path);
-        Caller caller = new Caller(new Gateways(node, null, null, 1), head, System.nanoTime(), () -> true);
+        Caller caller = new Caller(new Gateways(node, null, null, null, 1), head, System.nanoTime(), () -> true);
         Router.Match match = router.match("GET", path, new HttpCall.Content(caller, head, new byte[0], Runnable::run));
 
         for (int i = 0; i < 1000; i++) {

@@ -32,20 +32,14 @@ public record HeapBudget(
      * @param results answers and watched changes that have yet to be written out
      * @param largeBody lets one request at a time in when {@code bodies} has no room for it
      * @param largeReply lets one reply at a time in from another node when {@code results} has no room for it
-     * @param promised the part of {@code results} that is kept for writes which have yet to be answered
      */
-    public record Http(
-            MemoryPool bodies, MemoryPool results, Permit largeBody, Permit largeReply, MemoryPool.Account promised) {
+    public record Http(MemoryPool bodies, MemoryPool results, Permit largeBody, Permit largeReply) {
         private static final long BODY_BYTES = 16 << 20;
         /** Twice the largest result, so that one always fits while half is free. */
         private static final long RESULT_BYTES = 2L * Limits.RESULT_BYTES;
 
         public Http() {
-            this(new MemoryPool(RESULT_BYTES));
-        }
-
-        private Http(MemoryPool results) {
-            this(new MemoryPool(BODY_BYTES), results, new Permit(), new Permit(), results.newAccount());
+            this(new MemoryPool(BODY_BYTES), new MemoryPool(RESULT_BYTES), new Permit(), new Permit());
         }
     }
 
