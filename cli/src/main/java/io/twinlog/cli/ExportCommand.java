@@ -74,6 +74,7 @@ final class ExportCommand extends ClientCommand {
         }
         Path partial =
                 Files.createTempFile(target.toAbsolutePath().getParent(), target.getFileName() + ".", ".partial");
+        partial.toFile().deleteOnExit();
         try {
             try (OutputStream to = Files.newOutputStream(partial)) {
                 export(db, table, to);

@@ -54,11 +54,23 @@ final class RowLoader {
                     values.add(value);
                 }
             }
-            if (!table.expires() && given.get(Table.TTL) instanceof Value.Int64 timeLeft) {
+            Value timeLeft = given.get(Table.TTL);
+            if (!table.expires() && timeLeft != null) {
                 columns.add(Table.TTL);
                 values.add(timeLeft);
             }
             return new Line(number, columns, values);
+        }
+
+        boolean givesTimeToLive() {
+            int at = columns.indexOf(Table.TTL);
+            return at >= 0 && values.get(at) instanceof Value.Int64;
+        }
+
+        /** For a table that lacks that column, so that it comes last. */
+        Line withoutTimeToLive() {
+            int at = columns.indexOf(Table.TTL);
+            return at < 0 ? this : new Line(number, columns.subList(0, at), values.subList(0, at));
         }
 
         int roughBytes() {
@@ -153,9 +165,13 @@ final class RowLoader {
     }
 
     private Sent send(List<Line> lines) {
+        expires = expires || lines.stream().anyMatch(Line::givesTimeToLive);
+        // A program that names that column would add it to the table.
+        List<Line> written =
+                expires ? lines : lines.stream().map(Line::withoutTimeToLive).toList();
         Arguments arguments = new Arguments();
-        lines.forEach(line -> line.values().forEach(arguments::add));
-        return new Sent(lines, db.runAsync(programFor(lines), arguments));
+        written.forEach(line -> line.values().forEach(arguments::add));
+        return new Sent(lines, db.runAsync(programFor(written), arguments));
     }
 
     /** In most files every batch has the same columns, so a program is kept on the node once it is needed twice running. */

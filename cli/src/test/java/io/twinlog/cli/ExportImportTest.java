@@ -10,7 +10,9 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
+import io.twinlog.launcher.Jvm;
 import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Table;
@@ -34,6 +36,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.junit.jupiter.api.AfterAll;
@@ -175,6 +178,50 @@ class ExportImportTest {
         Row row = db.get("users", Columns.with("id", "a")).orElseThrow();
         assertThat(row.getString("name")).isEqualTo("Ada");
         assertThat(row.isNull(Table.TTL)).isTrue();
+    }
+
+    @Test
+    void aLaterLineClearsTheTimeToLiveOfAnEarlierOne() throws IOException {
+        Path file = Files.writeString(folder.resolve("twice.csv"), "id,name,$ttlMs\nk,trial,3600000\nk,paid,\n");
+        assertThat(twinlog("import users " + file)).isZero();
+        assertThat(db.get("users", Columns.with("id", "k")).orElseThrow().isNull(Table.TTL))
+                .isTrue();
+    }
+
+    @Test
+    void anEmptyTimeToLiveLeavesATableWithoutExpiry() throws IOException {
+        Path file = Files.writeString(folder.resolve("lasting.csv"), "id,name,$ttlMs\nk,paid,\n");
+        assertThat(twinlog("import users " + file)).isZero();
+        assertThat(db.tables().schema().table("users").expires()).isFalse();
+    }
+
+    /** Without its compiler, the export is slow enough to be stopped. Should it finish first, it must leave no draft either. */
+    @Test
+    void aStoppedExportLeavesNoDraft(@TempDir Path target) throws IOException, InterruptedException {
+        String name = "x".repeat(200_000);
+        IntStream.range(0, 100)
+                .forEach(i -> db.put("users", Columns.with("id", "k" + i).and("name", name)));
+        List<String> words = List.of(
+                "export",
+                "users",
+                target + "/out.csv",
+                "--connect",
+                String.join(",", cluster.seatAddresses()),
+                "--timeout-ms",
+                "100000");
+        Process export = Jvm.process(List.of(), List.of("-Xint"), "io.twinlog.cli.Main", words)
+                .start();
+        try {
+            assertThat(Waiting.until(
+                            () -> Stream.of(target.toFile().listFiles()).anyMatch(file -> file.length() > 0),
+                            Duration.ofSeconds(100)))
+                    .isTrue();
+            export.destroy();
+            export.waitFor();
+            assertThat(target).isDirectoryNotContaining("glob:**.partial");
+        } finally {
+            export.destroyForcibly();
+        }
     }
 
     private static long deadlineOf(String id) {
