@@ -55,6 +55,13 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
 
   after(() => site.close());
 
+  /** @param {string} question */
+  const ask = (question) => fetch(`http://127.0.0.1:${agentPort}/auth/${question}&vhost=%2F`);
+
+  /** @type {(user: string, key: string) => Promise<string>} */
+  const askToBind = async (user, key) =>
+    (await ask(`topic?username=${user}&name=amq.topic&permission=read&routing_key=${encodeURIComponent(key)}`)).text();
+
   test("logins follow the table of users", async () => {
     const cat = { username: "cat", password: "pä s+;%&" };
     await site.connect(port, "c1", cat);
@@ -136,5 +143,92 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
       given[question] = await (await fetch(url)).text();
     }
     assert.deepEqual(given, answers);
+  });
+
+  /** Leaves a session of ada's with a message in it. @param {string} id */
+  async function leaveSession(id) {
+    const device = await site.connect(port, id, { clean: false });
+    await device.subscribeAsync(`orders/${id}`, { qos: 1 });
+    await device.endAsync();
+    await (await site.connect(port, `to-${id}`)).publishAsync(`orders/${id}`, "queued", { qos: 1 });
+  }
+
+  test("a client ID passes only to a user with a pattern for it, or with all topics of the last one", async () => {
+    await leaveSession("pump");
+    await assert.rejects(site.connect(port, "pump", { username: "bob", clean: false }), { code: 4 });
+    const device = await site.connect(port, "pump", { clean: false });
+    await device.subscribeAsync("orders/pump", { qos: 1 });
+    await until(() => device.received.includes("orders/pump queued"));
+
+    await site.twinlog("users import - --format artemis", "peer=key\nheir=key\n");
+    await site.connect(port, "pump", { username: "peer" });
+    await site.twinlog("put mqtt_policies subject=user:heir subscribe=%u/#");
+    await site.twinlog("users disable peer");
+    await assert.rejects(site.connect(port, "pump", { username: "heir" }), { code: 4 });
+    await site.twinlog("users change heir --client-ids pump");
+    await site.connect(port, "pump", { username: "heir" });
+  });
+
+  test(
+    "a session whose ID has no record is kept from other users",
+    { todo: "journal/bugs/an-unrecorded-rabbitmq-session-is-open-to-others.md" },
+    async () => {
+      await leaveSession("valve");
+      await site.twinlog("delete mqtt_last_users client=valve vhost=/");
+      await assert.rejects(site.connect(port, "valve", { username: "bob", clean: false }), { code: 4 });
+    },
+  );
+
+  test("the first question after a shorter name was added knows of it", async () => {
+    await site.twinlog("users add fay.b", "key");
+    await site.twinlog("put mqtt_policies subject=user:fay.b subscribe=%u/#");
+    assert.equal(await askToBind("fay.b", "fay.b.#"), "allow");
+    await site.twinlog("users add fay", "key");
+    await site.connect(port, "f1", { username: "fay" });
+    assert.equal(await askToBind("fay.b", "fay.b.#"), "deny");
+  });
+
+  test("a first wildcard is refused if it would bind a $ topic of others", async () => {
+    await site.twinlog("users import - --format artemis", "gus=key\nops=key\n");
+    await site.twinlog("put mqtt_policies subject=user:gus subscribe=+/status,+/level");
+    assert.equal(await askToBind("gus", "*.status"), "allow");
+    await site.twinlog("put mqtt_policies subject=user:ops publish=$ops/status subscribe=#,$ops/#");
+    await until(async () => (await askToBind("gus", "*.status")) === "deny");
+    assert.equal(await askToBind("gus", "pump.status"), "allow");
+    assert.equal(await askToBind("wide", "#"), "deny");
+    assert.equal(await askToBind("ops", "#"), "allow");
+    const queue = "resource?username=wide&resource=queue&permission=read&name=";
+    assert.equal(await (await ask(`${queue}mqtt-subscription-o1qos1`)).text(), "deny");
+    assert.equal(await (await ask(`${queue}invoices`)).text(), "allow");
+  });
+
+  test(
+    "a wildcard gets no $ topic that no permission named when it was bound",
+    { todo: "journal/bugs/rabbitmq-wildcards-get-unnamed-dollar-topics.md" },
+    async () => {
+      await site.twinlog("delete mqtt_policies subject=user:ops");
+      await until(async () => (await askToBind("gus", "*.level")) === "allow");
+      const device = await site.connect(port, "g1", { username: "gus" });
+      await device.subscribeAsync("+/level", { qos: 1 });
+      const sender = await site.connect(port, "g2");
+      for (const topic of ["$new/level", "tank/level"]) await sender.publishAsync(topic, "7", { qos: 1 });
+      await until(() => device.received.includes("tank/level 7"));
+      assert.deepEqual(device.received, ["tank/level 7"]);
+    },
+  );
+
+  test("no connection is kept alive for RabbitMQ to queue questions on", async () => {
+    assert.equal((await ask("vhost?username=ada")).headers.get("connection"), "close");
+  });
+
+  test("a device whose user and tenant have dots publishes in an outage", async () => {
+    await site.twinlog("users add j.doe --tenant doe.org", "key");
+    await site.twinlog("put mqtt_policies subject=user:j.doe publish=%t/%u/#");
+    const device = await site.connect(port, "j1", { username: "j.doe" });
+    await site.cluster("down");
+    let isAcknowledged = false;
+    device.publish("doe.org/j.doe/x", "yes", { qos: 1 }, (error) => (isAcknowledged = !error));
+    await until(() => isAcknowledged || !device.connected);
+    assert.ok(isAcknowledged);
   });
 });

@@ -24,14 +24,17 @@ import io.twinlog.client.TwinlogException;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
-/** The HTTP of RabbitMQ's {@code rabbitmq_auth_backend_http}. */
+/**
+ * The HTTP of RabbitMQ's {@code rabbitmq_auth_backend_http}. A connection gets one answer, since RabbitMQ would queue other clients'
+ * questions on one that was kept alive, behind a login that waits.
+ */
 final class RabbitMqHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final int MOST_REQUEST_BYTES = 256 << 10;
     private static final Pattern LOOPBACK = Pattern.compile("(localhost|127(\\.\\d+){3}|\\[?::1]?)(:\\d+)?");
 
     private final RabbitMqRules rules;
     private final boolean isLocal;
-    private CompletableFuture<?> lastAnswer = CompletableFuture.completedFuture(true);
+    private boolean hasAsked;
 
     private RabbitMqHandler(RabbitMqRules rules, boolean isLocal) {
         this.rules = rules;
@@ -49,17 +52,12 @@ final class RabbitMqHandler extends SimpleChannelInboundHandler<FullHttpRequest>
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-        lastAnswer = lastAnswer.thenAcceptBothAsync(
-                answer(request),
-                (_, response) -> {
-                    var _ = context.writeAndFlush(response);
-                },
-                context.executor());
-    }
-
-    @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-        context.channel().config().setAutoRead(context.channel().isWritable());
+        if (!hasAsked) {
+            hasAsked = true;
+            var _ = answer(request).thenAccept(response -> {
+                var _ = context.writeAndFlush(response);
+            });
+        }
     }
 
     @Override
@@ -110,9 +108,7 @@ final class RabbitMqHandler extends SimpleChannelInboundHandler<FullHttpRequest>
     }
 
     private static CompletableFuture<FullHttpResponse> refusal(HttpResponseStatus status, String why) {
-        FullHttpResponse response = response(status, why);
-        HttpUtil.setKeepAlive(response, false);
-        return CompletableFuture.completedFuture(response);
+        return CompletableFuture.completedFuture(response(status, why));
     }
 
     private static FullHttpResponse response(HttpResponseStatus status, String text) {
@@ -121,6 +117,7 @@ final class RabbitMqHandler extends SimpleChannelInboundHandler<FullHttpRequest>
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, "text/plain; charset=utf-8")
                 .set("X-Content-Type-Options", "nosniff");
+        HttpUtil.setKeepAlive(response, false);
         HttpUtil.setContentLength(response, response.content().readableBytes());
         return response;
     }

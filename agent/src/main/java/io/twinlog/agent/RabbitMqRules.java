@@ -1,23 +1,18 @@
 package io.twinlog.agent;
 
-import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.RemovalCause;
 import io.twinlog.broker.Broker;
+import io.twinlog.broker.LastUsers;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.Logins;
+import io.twinlog.broker.Policies.TopicList;
+import io.twinlog.broker.Users;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.TopicFilter;
-import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,48 +21,46 @@ public final class RabbitMqRules {
     private static final String ALLOW = "allow";
     private static final String DENY = "deny";
 
+    private static final String SUBSCRIPTIONS = "mqtt-subscription-";
+    private static final String WILLS = "mqtt-will-";
     private static final String EXCHANGE_OF_DELAYED_WILLS = "amq.default";
-    private static final int MOST_NAME_LETTERS = 1024;
+    private static final CompletableFuture<Boolean> YES = CompletableFuture.completedFuture(true);
+    private static final CompletableFuture<Boolean> NO = CompletableFuture.completedFuture(false);
 
     /** RabbitMQ never frees the name of a tag, so it gets only the roles that mean something to it. */
     private static final List<String> TAGS =
             List.of("administrator", "monitoring", "policymaker", "management", "impersonator");
 
-    /** RabbitMQ does not say when a user has left. */
-    private static final int MOST_FOLLOWED_USERS = 250_000;
-
+    private final Broker broker;
     private final Logins logins;
-    private final KnownTenants tenants;
+    private final FollowedUsers followed;
+    private final LastUsers lastUsers;
+    private final KnownValues tenants;
+    private final KnownValues dollarRules;
     private final Set<String> vhosts;
     private final String exchange;
-    private final Cache<String, Login> followed;
-
-    /** Whether a user has each name. In an outage the last answer stands. */
-    private final AsyncLoadingCache<String, Boolean> isUser;
 
     /**
      * @param vhosts those that every user may use. Each may also use the one that has its tenant's name
      * @param exchange the one whose routing keys are topics
      */
     public RabbitMqRules(Broker broker, Set<String> vhosts, String exchange) {
+        this.broker = broker;
         this.logins = broker.logins();
-        this.tenants = new KnownTenants(broker::db, broker.tableOfUsers());
+        this.lastUsers = new LastUsers(broker);
+        this.tenants =
+                new KnownValues(broker::db, broker.tableOfUsers(), user -> Stream.ofNullable(Users.tenantIn(user)));
+        this.dollarRules = new KnownValues(
+                broker::db,
+                broker.tableOfPolicies(),
+                policy -> Stream.of(TopicList.PUBLISH, TopicList.SUBSCRIBE)
+                        .flatMap(list -> list.in(policy).stream())
+                        .filter(rule -> rule.startsWith("$")));
         this.vhosts = vhosts;
         this.exchange = exchange;
-        followed = Caffeine.newBuilder()
-                .maximumSize(MOST_FOLLOWED_USERS)
-                .removalListener((@Nullable String user, @Nullable Login login, RemovalCause cause) ->
-                        logins.end(Objects.requireNonNull(login)))
-                .build();
-        isUser = Caffeine.newBuilder()
-                .maximumSize(MOST_FOLLOWED_USERS)
-                .refreshAfterWrite(Duration.ofSeconds(1))
-                .buildAsync((name, _) -> {
-                    Login login = logins.follow(name, () -> {});
-                    return login.verdict()
-                            .thenApply(_ -> login.roles().isPresent())
-                            .whenComplete((_, _) -> logins.end(login));
-                });
+        this.followed = new FollowedUsers(logins, login -> {
+            var _ = prepareFor(login.computeRights());
+        });
     }
 
     CompletableFuture<String> user(Form form) {
@@ -75,20 +68,69 @@ public final class RabbitMqRules {
         if (!form.has("password")) {
             return CompletableFuture.completedFuture(DENY);
         }
-        isUser.synchronous().invalidateAll(beginningsOf(user));
         Login login = logins.open(user, form.bytes("password"), form.optional("client_id"), () -> {});
         return login.verdict()
-                .thenApply(verdict -> verdict != Login.Verdict.ACCEPTED
+                .thenCompose(verdict -> verdict != Login.Verdict.ACCEPTED
+                        ? NO
+                        : CompletableFuture.allOf(followed.get(user), prepareFor(login.rights()))
+                                .thenCompose(_ -> claimId(form, login)))
+                .thenApply(passes -> !passes
                         ? DENY
                         : Stream.concat(
                                         Stream.of(ALLOW),
                                         TAGS.stream().filter(login.rights().roles()::contains))
                                 .collect(Collectors.joining(" ")))
-                .whenComplete((_, _) -> logins.end(login));
+                .whenComplete((_, error) -> {
+                    logins.end(login);
+                    if (error != null) {
+                        broker.noteUnavailable(error);
+                    }
+                });
+    }
+
+    /** Reads now what later questions will need, since they may come in an outage. */
+    private CompletableFuture<?> prepareFor(Rights rights) {
+        boolean hasFirstWildcard = Stream.of(rights.publish(), rights.subscribe())
+                .flatMap(topics -> Stream.ofNullable(topics.allow()))
+                .flatMap(List::stream)
+                .anyMatch(rule -> RoutingKeys.beginsWithAWildcard(rule.levels().getFirst()));
+        return CompletableFuture.allOf(isWithinAnother(rights.tenant()), hasFirstWildcard ? dollarRules.all() : YES);
+    }
+
+    /** RabbitMQ gives an ID's session, with its subscriptions and messages, to whoever has the ID. */
+    private CompletableFuture<Boolean> claimId(Form form, Login login) {
+        String client = form.optional("client_id");
+        String vhost = form.optional("vhost");
+        if (client == null || vhost == null || !mayEnter(login.rights(), vhost)) {
+            return YES;
+        }
+        return lastUsers.claim(
+                client,
+                vhost,
+                form.text("username"),
+                last -> login.claimant().isEntitled()
+                        ? YES
+                        : followed.get(last)
+                                .thenApply(former -> covers(
+                                        rightsOf(login, client).subscribe(),
+                                        former.login().roles().isPresent()
+                                                ? rightsOf(former.login(), client)
+                                                        .subscribe()
+                                                : Rights.Topics.ALL)));
+    }
+
+    private static boolean covers(Rights.Topics own, Rights.Topics others) {
+        List<TopicFilter> allow = own.allow();
+        List<TopicFilter> wanted = others.allow();
+        return others.deny().containsAll(own.deny())
+                && (allow == null
+                        || (wanted != null
+                                && wanted.stream()
+                                        .allMatch(filter -> allow.stream().anyMatch(rule -> rule.covers(filter)))));
     }
 
     CompletableFuture<String> vhost(Form form) {
-        return judge(form, form.optional("client_id"), _ -> true);
+        return judge(form, form.optional("client_id"), (_, _) -> YES);
     }
 
     /** A user with rules for topics gets only what MQTT needs, since any other queue or exchange would be a way round them. */
@@ -96,62 +138,74 @@ public final class RabbitMqRules {
         String client = form.optional("client_id");
         String name = form.text("name");
         String permission = form.text("permission");
-        if (form.text("resource").equals("queue")) {
-            return judge(
-                    form, client, rights -> (client != null && queuesOf(client).contains(name)) || hasNoRules(rights));
-        }
+        boolean isQueue = form.text("resource").equals("queue");
         return judge(
                 form,
                 client,
-                rights -> hasNoRules(rights)
-                        || switch (permission) {
-                            case "read" -> name.equals(exchange);
-                            // Only MQTT has a client ID. Other protocols can add keys in the header CC, which RabbitMQ
-                            // before 4.1 never asks about.
-                            case "write" ->
-                                client == null
-                                        ? name.equals(exchange)
-                                                && rights.publish().includeAll()
-                                        : name.equals(exchange) || name.equals(EXCHANGE_OF_DELAYED_WILLS);
-                            default -> false;
-                        });
+                (_, rights) -> isQueue
+                        ? mayUseQueue(rights, client, name)
+                        : CompletableFuture.completedFuture(mayUseExchange(rights, client, name, permission)));
+    }
+
+    private CompletableFuture<Boolean> mayUseQueue(Rights rights, @Nullable String client, String name) {
+        if (client != null && queuesOf(client).contains(name)) {
+            return YES;
+        } else if (!hasNoRules(rights)) {
+            return NO;
+        }
+        return name.startsWith(SUBSCRIPTIONS) || name.startsWith(WILLS) ? staysWithin(rights.subscribe(), "#") : YES;
+    }
+
+    private boolean mayUseExchange(Rights rights, @Nullable String client, String name, String permission) {
+        return hasNoRules(rights)
+                || switch (permission) {
+                    case "read" -> name.equals(exchange);
+                    // Only MQTT has a client ID. Other protocols can add keys in the header CC, which RabbitMQ
+                    // before 4.1 never asks about.
+                    case "write" ->
+                        client == null
+                                ? name.equals(exchange) && rights.publish().includeAll()
+                                : name.equals(exchange) || name.equals(EXCHANGE_OF_DELAYED_WILLS);
+                    default -> false;
+                };
     }
 
     CompletableFuture<String> topic(Form form) {
         String key = form.text("routing_key");
-        String user = form.text("username");
         boolean publishes = form.text("permission").equals("write");
         boolean isTopic = form.text("name").equals(exchange);
-        return isUser.getAll(beginningsOf(user))
-                .thenCombine(
-                        tenantWithinAnother(form),
-                        (shorter, tenant) -> Stream.concat(
-                                        tenant.stream(), Stream.of(user).filter(_ -> shorter.containsValue(true)))
-                                .toList())
-                .thenCompose(taken -> judge(form, form.optional("variable_map.client_id"), rights -> {
-                    Rights.Topics topics = publishes ? rights.publish() : rights.subscribe();
-                    return (!isTopic && hasNoRules(rights)) || RoutingKeys.include(without(taken, topics), key);
-                }));
+        return judge(
+                form,
+                form.optional("variable_map.client_id"),
+                (user, rights) -> !isTopic && hasNoRules(rights)
+                        ? YES
+                        : namesWithinOthers(form, user, rights).thenCompose(taken -> {
+                            Rights.Topics topics = without(taken, publishes ? rights.publish() : rights.subscribe());
+                            return !RoutingKeys.include(topics, key) ? NO : publishes ? YES : staysWithin(topics, key);
+                        }));
+    }
+
+    private CompletableFuture<Boolean> staysWithin(Rights.Topics topics, String key) {
+        return topics.allow() == null || !RoutingKeys.beginsWithAWildcard(key)
+                ? YES
+                : dollarRules.all().thenApply(rules -> !RoutingKeys.reachesBeyond(topics, key, rules));
     }
 
     /** In a virtual host of its own, a tenant meets no other. */
-    private CompletableFuture<Optional<String>> tenantWithinAnother(Form form) {
-        Login login = follow(form.text("username"));
-        boolean isShared = vhosts.contains(form.text("vhost"));
-        return login.verdict().thenCompose(_ -> {
-            Optional<String> tenant =
-                    Optional.ofNullable(login.rightsAs(null).tenant()).filter(_ -> isShared);
-            return tenants.includeAny(beginningsOf(tenant.orElse("")))
-                    .thenApply(isWithin -> tenant.filter(_ -> isWithin));
-        });
+    private CompletableFuture<List<String>> namesWithinOthers(Form form, FollowedUsers.User user, Rights rights) {
+        String tenant = vhosts.contains(form.text("vhost")) ? rights.tenant() : null;
+        return isWithinAnother(tenant)
+                .thenApply(isWithin -> Stream.concat(
+                                Stream.ofNullable(tenant).filter(_ -> isWithin),
+                                Stream.of(form.text("username")).filter(_ -> user.isWithinAnother()))
+                        .toList());
     }
 
-    /** What comes before each dot. The keys that have the name {@code a.b} are among those that have {@code a}, and belong to it. */
-    private static List<String> beginningsOf(String name) {
-        return IntStream.range(1, Math.min(name.length(), MOST_NAME_LETTERS))
-                .filter(at -> name.charAt(at) == '.')
-                .mapToObj(at -> name.substring(0, at))
-                .toList();
+    private CompletableFuture<Boolean> isWithinAnother(@Nullable String tenant) {
+        List<String> shorter = tenant == null ? List.of() : RoutingKeys.beginningsOf(tenant);
+        return shorter.isEmpty()
+                ? NO
+                : tenants.all().thenApply(all -> shorter.stream().anyMatch(all::contains));
     }
 
     private static Rights.Topics without(List<String> names, Rights.Topics topics) {
@@ -166,34 +220,34 @@ public final class RabbitMqRules {
     }
 
     private static List<String> queuesOf(String client) {
-        return List.of(
-                "mqtt-subscription-" + client + "qos0", "mqtt-subscription-" + client + "qos1", "mqtt-will-" + client);
+        return List.of(SUBSCRIPTIONS + client + "qos0", SUBSCRIPTIONS + client + "qos1", WILLS + client);
     }
 
     private static boolean hasNoRules(Rights rights) {
         return rights.publish().includeAll() && rights.subscribe().includeAll();
     }
 
-    private CompletableFuture<String> judge(Form form, @Nullable String client, Predicate<Rights> allows) {
+    private CompletableFuture<String> judge(
+            Form form,
+            @Nullable String client,
+            BiFunction<FollowedUsers.User, Rights, CompletableFuture<Boolean>> allows) {
         String vhost = form.text("vhost");
-        Login login = follow(form.text("username"));
-        return login.verdict().thenApply(_ -> {
-            // A dot in an ID adds a level here, and so could reach into another client's topics, as a slash would
-            // elsewhere.
-            Rights rights = login.rightsAs(client == null ? null : client.replace('.', '/'));
-            boolean mayEnter = login.roles().isPresent() && (vhosts.contains(vhost) || vhost.equals(rights.tenant()));
-            return mayEnter && allows.test(rights) ? ALLOW : DENY;
-        });
+        return followed.get(form.text("username"))
+                .thenCompose(user -> {
+                    Rights rights = rightsOf(user.login(), client);
+                    return user.login().roles().isPresent() && mayEnter(rights, vhost)
+                            ? allows.apply(user, rights)
+                            : NO;
+                })
+                .thenApply(passes -> passes ? ALLOW : DENY);
     }
 
-    private Login follow(String user) {
-        return followed.asMap()
-                .compute(
-                        user,
-                        (_, known) -> known != null
-                                        && (!known.verdict().isDone()
-                                                || known.roles().isPresent())
-                                ? known
-                                : logins.follow(user, () -> {}));
+    private boolean mayEnter(Rights rights, String vhost) {
+        return vhosts.contains(vhost) || vhost.equals(rights.tenant());
+    }
+
+    /** A dot in an ID adds a level here, and so could reach into another client's topics, as a slash would elsewhere. */
+    private static Rights rightsOf(Login login, @Nullable String client) {
+        return login.rightsAs(client == null ? null : client.replace('.', '/'));
     }
 }

@@ -5,7 +5,9 @@ import io.twinlog.broker.policy.TopicFilter;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -16,21 +18,58 @@ final class RoutingKeys {
     /** With {@code mqtt.sparkplug}, three underscores stand for this dot. The agent is not told of that setting. */
     private static final Pattern SPARKPLUG = Pattern.compile("^(sp[AB]v\\d+)\\.(\\d+/)");
 
+    private static final int MOST_NAME_LETTERS = 1024;
+
     private RoutingKeys() {}
 
     static boolean include(Topics topics, String key) {
         if (topics.equals(Topics.ALL)) {
             return true;
         }
-        TopicFilter asked = new TopicFilter(Arrays.stream(key.split("\\.", -1))
-                .map(word -> word.equals("*") ? "+" : word)
-                .toList());
+        TopicFilter asked = asFilter(key);
         List<TopicFilter> allow = topics.allow();
         // A slash, which only another protocol can send, would reach MQTT's subscribers as a level that no rule has
         // seen.
         return (!key.contains("/") || topics.includeAll())
                 && (allow == null || inWords(allow).anyMatch(rule -> rule.covers(asked)))
                 && inWords(topics.deny()).noneMatch(rule -> mayOverlap(rule.levels(), asked.levels()));
+    }
+
+    static boolean beginsWithAWildcard(String key) {
+        return List.of("+", "#").contains(asFilter(key).levels().getFirst());
+    }
+
+    /**
+     * Whether a key that begins with a wildcard would bind a topic that is not allowed, since RabbitMQ's wildcards match a {@code $}.
+     *
+     * @param dollarRules anybody's permissions that begin with {@code $}, as they are written
+     */
+    static boolean reachesBeyond(Topics topics, String key, Set<String> dollarRules) {
+        List<String> asked = asFilter(key).levels();
+        String afterFirstWord = key.startsWith("#") ? ".#" : key.substring(1);
+        return inWords(dollarRules.stream().map(RoutingKeys::forAnyName).toList())
+                .filter(rule -> mayOverlap(rule.levels(), asked))
+                .anyMatch(rule -> !include(topics, String.join(".", rule.levels()))
+                        && !include(topics, rule.levels().getFirst() + afterFirstWord));
+    }
+
+    /** A first level stays, since no wildcard stands for it. A name there may have dots. */
+    private static TopicFilter forAnyName(String rule) {
+        return TopicFilter.of(rule.replaceFirst("^([^/%]*%[^/]*).*", "$1/#").replaceAll("/[^/%]*%[^/]*", "/+"));
+    }
+
+    /** What comes before each dot. The keys that have the name {@code a.b} are among those that have {@code a}, and belong to it. */
+    static List<String> beginningsOf(String name) {
+        return IntStream.range(1, Math.min(name.length(), MOST_NAME_LETTERS))
+                .filter(at -> name.charAt(at) == '.')
+                .mapToObj(at -> name.substring(0, at))
+                .toList();
+    }
+
+    private static TopicFilter asFilter(String key) {
+        return new TopicFilter(Arrays.stream(key.split("\\.", -1))
+                .map(word -> word.equals("*") ? "+" : word)
+                .toList());
     }
 
     private static Stream<TopicFilter> inWords(List<TopicFilter> rules) {

@@ -170,6 +170,10 @@ public final class Broker implements AutoCloseable {
         return logins;
     }
 
+    public String tableOfPolicies() {
+        return policies.table();
+    }
+
     public String tableOfUsers() {
         return users.table();
     }
@@ -331,7 +335,7 @@ public final class Broker implements AutoCloseable {
                 .whenComplete((cause, error) -> attachLater(cause != null ? cause : TwinlogException.unwrap(error)));
     }
 
-    private Throwable withAdvice(Throwable error) {
+    Throwable withAdvice(Throwable error) {
         return Rows.is(error, ErrorCode.FORBIDDEN)
                 ? TwinlogException.of(
                         ErrorCode.FORBIDDEN,

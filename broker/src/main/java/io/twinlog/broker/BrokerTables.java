@@ -19,6 +19,7 @@ public final class BrokerTables {
                 .createEmpty(db)
                 .thenCompose(made -> createBesideTheRegistry(db, tables))
                 .thenCompose(made -> new Devices(db, tables).registry("").createTablesAsync())
+                .thenCompose(made -> db.tables().createAsync(LastUsers.definition(tables)))
                 .thenCompose(made -> Queues.createTables(db, tables));
     }
 

@@ -35,7 +35,9 @@ public final class Login extends Chain<Login> {
         SAME_HASH,
         ENABLED,
         PASSWORD_OR_NO_ROW,
-        NOTHING
+        NOTHING,
+        /** No row accepts or refuses it. */
+        OBSERVER
     }
 
     /** Hears, on the thread of the logins, what becomes of a login after its verdict. It must not block. */
@@ -85,6 +87,8 @@ public final class Login extends Chain<Login> {
 
     /** Set while the broker's own checks alone stand for it. */
     volatile boolean isExternal;
+    /** Kept only for an observer. */
+    volatile boolean isUserEnabled;
     /** Null before a row has accepted it, and once it is revoked. */
     volatile @Nullable Grant grant;
 
@@ -154,6 +158,11 @@ public final class Login extends Chain<Login> {
     /** Whether no row has accepted it, and the broker's own checks stand for it. */
     public boolean isExternal() {
         return isExternal;
+    }
+
+    /** For one from {@link Logins#observe}. */
+    public boolean isUserEnabled() {
+        return isUserEnabled;
     }
 
     /** Those that it has, or had at its end. Empty if it was refused or revoked. */

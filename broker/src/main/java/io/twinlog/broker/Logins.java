@@ -126,6 +126,11 @@ public final class Logins implements AutoCloseable {
         return begin(new Login(Kind.ENABLED, user, new byte[0], null, listener));
     }
 
+    /** Keeps {@link Login#isUserEnabled} current, whether or not a user has the name. It gets no rights. */
+    public Login observe(String name) {
+        return begin(new Login(Kind.OBSERVER, name, new byte[0], null, () -> {}));
+    }
+
     /** Checks a login that has ended once more. Its password is hashed only if the row has lost the hash that accepted it. */
     public Login followAgain(Login ended) {
         Login again = new Login(Kind.PASSWORD_ONCE, ended.user, ended.password, ended.clientId, () -> {});
@@ -295,6 +300,9 @@ public final class Logins implements AutoCloseable {
         PasswordHash match = login.match;
         if (login.listener == null) {
             return;
+        } else if (login.kind == Kind.OBSERVER) {
+            login.isUserEnabled = row.state() == User.State.ENABLED;
+            login.onVerdict(Verdict.BAD_USER);
         } else if (login.kind == Kind.ENABLED) {
             conclude(login, account, Optional.empty());
         } else if (match != null && row.passwords().contains(match)) {

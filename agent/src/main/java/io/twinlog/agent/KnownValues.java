@@ -1,6 +1,5 @@
 package io.twinlog.agent;
 
-import io.twinlog.broker.Users;
 import io.twinlog.client.Page;
 import io.twinlog.client.Row;
 import io.twinlog.client.Scan;
@@ -12,46 +11,60 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tenants that users have. No index has them, so from the first question on it watches the table for new ones, and reads it
- * whole now and then. In an outage the last answer stands.
+ * The values of some kind that a table's rows have. No index has them, so from the first question on it watches the table for new
+ * ones, and reads it whole now and then. In an outage the last answer stands.
  */
-final class KnownTenants {
+final class KnownValues {
     private static final int PAGE_ROWS = 1000;
     private static final long LEAST_REST_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long REST_NANOS_PER_ROW = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final Supplier<Twinlog> db;
     private final String table;
+    private final Function<Row, Stream<String>> valuesIn;
     private CompletableFuture<Set<String>> reading = CompletableFuture.completedFuture(Set.of());
+    private CompletableFuture<?> upkeep = CompletableFuture.completedFuture(true);
     private volatile @Nullable Set<String> known;
     private volatile @Nullable Watch watch;
     private volatile boolean hasMissedChanges;
     private volatile long restNanos;
     private volatile long readAtNanos = System.nanoTime() - LEAST_REST_NANOS;
 
-    /** @param table that of the users */
-    KnownTenants(Supplier<Twinlog> db, String table) {
+    KnownValues(Supplier<Twinlog> db, String table, Function<Row, Stream<String>> valuesIn) {
         this.db = db;
         this.table = table;
+        this.valuesIn = valuesIn;
     }
 
-    CompletableFuture<Boolean> includeAny(List<String> names) {
-        return names.isEmpty()
-                ? CompletableFuture.completedFuture(false)
-                : all().thenApply(all -> names.stream().anyMatch(all::contains));
+    /** It waits only until the table has been read once. */
+    synchronized CompletableFuture<Set<String>> all() {
+        if (upkeep.isDone()) {
+            readIfDue();
+            upkeep = CompletableFuture.runAsync(this::keepUp, Thread.ofVirtual()::start);
+        }
+        Set<String> last = known;
+        return last == null ? reading : CompletableFuture.completedFuture(last);
     }
 
-    private synchronized CompletableFuture<Set<String>> all() {
+    private void keepUp() {
+        while (!db.get().isClosed()) {
+            readIfDue();
+            LockSupport.parkNanos(LEAST_REST_NANOS);
+        }
+    }
+
+    private synchronized void readIfDue() {
         if (reading.isDone()
                 && System.nanoTime() - readAtNanos >= LEAST_REST_NANOS + (hasMissedChanges ? 0 : restNanos)) {
             reading = CompletableFuture.supplyAsync(this::read, Thread.ofVirtual()::start);
         }
-        Set<String> last = known;
-        return last == null ? reading : CompletableFuture.completedFuture(last);
     }
 
     private Set<String> read() {
@@ -77,7 +90,7 @@ final class KnownTenants {
         }
     }
 
-    /** Returns the number of users. */
+    /** Returns the number of rows. */
     private long scanInto(Set<String> found) {
         long rows = 0;
         for (Scan scan = Scan.of(table).limit(PAGE_ROWS); scan != null; ) {
@@ -97,10 +110,7 @@ final class KnownTenants {
         }
     }
 
-    private static void note(@Nullable Row user, Set<String> found) {
-        String tenant = user == null ? null : Users.tenantIn(user);
-        if (tenant != null) {
-            found.add(tenant);
-        }
+    private void note(@Nullable Row row, Set<String> found) {
+        Stream.ofNullable(row).flatMap(valuesIn).forEach(found::add);
     }
 }

@@ -1,0 +1,13 @@
+# On RabbitMQ, publishes waited behind other devices' logins
+
+**Found by** an independent test of RabbitMQ.
+
+**How it showed.** In an outage, with two new devices a second, publishes to new topics took up to 23 s.
+
+**Cause.** RabbitMQ's HTTP client queues questions on the connections that it has kept alive, and a login holds one until Twinlog answers.
+
+**Fix.** The agent closes each connection after one answer.
+
+**Cost.** Each question opens a connection.
+
+**Test.** "no connection is kept alive …" in `rabbitmq.test.js`.
