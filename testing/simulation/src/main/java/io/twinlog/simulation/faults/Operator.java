@@ -107,6 +107,20 @@ public final class Operator {
         }
     }
 
+    /** A restored disk that is ahead of the rest begins an era, and asks for its number if the clocks disagree. */
+    public void giveEpochIfAsked() {
+        for (SimulatedNode node : awakeSeats()) {
+            if (old.contains(node)
+                    && node.node().cluster().status().waitingFor().contains("beside --disk-restored")) {
+                world.trace().note("* {} is told the highest epoch", node);
+                OldCopies.giveEpochAbove(node, highestEpoch);
+                node.kill();
+                node.start();
+                OldCopies.giveEpochAbove(node, 0);
+            }
+        }
+    }
+
     public List<SimulatedNode> damaged() {
         for (SimulatedNode node : List.copyOf(damaged)) {
             if (node.ready() && node.disks().stream().noneMatch(Disk::isCorrupt) && !mayYetBeExposed(node)) {

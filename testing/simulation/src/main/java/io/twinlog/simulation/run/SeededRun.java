@@ -276,7 +276,10 @@ public final class SeededRun {
         operator.inService().forEach(operator::start);
         cluster.await("the seats have changed", () -> !operator.changingSeats());
         // A corrupt disk is found out only when it is used.
-        cluster.await("every damaged disk is rebuilt", () -> operator.damaged().isEmpty());
+        cluster.await("every damaged disk is rebuilt", () -> {
+            operator.giveEpochIfAsked();
+            return operator.damaged().isEmpty();
+        });
         cluster.awaitReady(operator.inService());
         if (dice.chance(0.1)) {
             world.trace().note("* every node loses power, to show what the disks hold");
