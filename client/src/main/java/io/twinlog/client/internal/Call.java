@@ -162,6 +162,11 @@ public abstract class Call extends Flight {
         return command instanceof Command.Part part && !part.first();
     }
 
+    /** Whether it asks for a row that its client's transactions take turns at. */
+    final boolean holdsATurn() {
+        return command instanceof Command.Part part && part.ending() == Command.Ending.CONTINUE_WITH_ONE_STEP_LOCKED;
+    }
+
     /** Whether it asks how the tables of a lost answer were. */
     final boolean asksLateNames() {
         return command instanceof Command.ReadPastTables read

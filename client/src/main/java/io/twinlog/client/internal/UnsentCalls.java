@@ -54,7 +54,7 @@ final class UnsentCalls {
         size++;
         boolean isNew = call.place == 0;
         if (isNew) {
-            call.place = ++lastPlace + (call.isRenewal() ? Long.MIN_VALUE : call.holdsLocks() ? Long.MIN_VALUE / 2 : 0);
+            call.place = ++lastPlace + (call.isRenewal() ? Long.MIN_VALUE : isAwaited(call) ? Long.MIN_VALUE / 2 : 0);
         }
         Ration ration = rationOf(call);
         if (ration != null) {
@@ -62,6 +62,12 @@ final class UnsentCalls {
         } else {
             (isNew && call.place > 0 ? fresh : ahead).add(call);
         }
+    }
+
+    /** A transaction that has waited for its turn at a row does not wait again behind later calls, or each turn would last the whole backlog. */
+    private boolean isAwaited(Call call) {
+        Call next = call.holdsATurn() ? first() : null;
+        return call.holdsLocks() || (next != null && call.deadline - call.timeout <= next.deadline - next.timeout);
     }
 
     private @Nullable Ration rationOf(Call call) {

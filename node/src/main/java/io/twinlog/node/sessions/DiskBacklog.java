@@ -24,6 +24,7 @@ final class DiskBacklog {
     private int calls;
     private long movedNanos;
     private long lastWaitNanos;
+    private long partsAwaitedUntilNanos = Long.MIN_VALUE;
 
     DiskBacklog(MemoryPool.Account waiting, long roomBytes) {
         this.waiting = waiting;
@@ -48,9 +49,15 @@ final class DiskBacklog {
         return calls < FEW_CALLS;
     }
 
+    /** Each trip of a transaction that others queue behind would wait behind the calls that are not taken. So more are taken. */
+    void onAwaitedPart(long nowNanos) {
+        partsAwaitedUntilNanos = nowNanos + PATIENCE_NANOS;
+    }
+
     boolean isFull(long nowNanos) {
+        boolean keptShort = lastWaitNanos > LONG_WAIT_NANOS && nowNanos >= partsAwaitedUntilNanos;
         return calls > 0
-                && waiting.heldBytes() > roomBytes / (lastWaitNanos > LONG_WAIT_NANOS ? PART_IF_SLOW : PART_IF_QUICK)
+                && waiting.heldBytes() > roomBytes / (keptShort ? PART_IF_SLOW : PART_IF_QUICK)
                 && nowNanos - movedNanos < PATIENCE_NANOS;
     }
 }

@@ -47,6 +47,9 @@ final class LockingRuns {
         boolean readsHotRow = call.encoded.ending() == Command.Ending.CONTINUE_WITH_ONE_STEP_LOCKED;
         workspace.setLocksOneStep(readsHotRow);
         transaction.hasHotRow |= readsHotRow;
+        if (readsHotRow) {
+            call.session.diskBacklog.onAwaitedPart(nowNanos);
+        }
         return workspace;
     }
 

@@ -29,8 +29,8 @@ class BusyRowTest extends EngineScenario {
     private int written;
 
     @ParameterizedTest
-    @CsvSource({"1,false", "1,true", "30,false", "30,true"})
-    void itDoesNotStarveBehindItsClientsOtherWrites(int clientCount, boolean interactive) {
+    @CsvSource({"1,false,30", "1,true,0", "1,true,30", "1,true,60", "30,false,30", "30,true,0", "30,true,30"})
+    void itDoesNotStarveBehindItsClientsOtherWrites(int clientCount, boolean interactive, int atOnce) {
         create(counters(diskTable(BRIEF)));
         run(steps -> steps.put(BRIEF, id("first")).ttl(Duration.ofSeconds(1)));
         List<Twinlog> clients = many(clientCount, _ -> cluster.connect().withTimeout(Duration.ofSeconds(10)));
@@ -40,8 +40,6 @@ class BusyRowTest extends EngineScenario {
         }
         cluster.runFor(SECOND);
 
-        // One-shot calls need a burst to form a line for the lock.
-        int atOnce = interactive ? 0 : 30;
         await(allOf(many(atOnce + CHANGES, number -> {
             cluster.runFor(number < atOnce ? 0 : 200 * MILLISECOND);
             // The sweeps of these rows share the disk log, which then holds fewer of the clients' commits.
