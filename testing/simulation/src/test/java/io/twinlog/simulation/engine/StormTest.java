@@ -7,6 +7,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Scan;
@@ -222,6 +223,23 @@ class StormTest extends EngineScenario {
 
     @Test
     void aCrowdThatWaitedThroughAResetIsAnsweredWithFewUnknownOutcomes() {
+        letACrowdWaitThroughAReset();
+
+        assertThat(unknown).isLessThan(600);
+    }
+
+    /** About half of the storms have some. */
+    @Test
+    @KnownBug(journal = "short-calls-are-shed-only-in-their-turn", failsWith = "unknown outcomes")
+    void orWithNone() {
+        for (int storm = 0; storm < 20; storm++) {
+            letACrowdWaitThroughAReset();
+            assertThat(unknown).as("unknown outcomes").isZero();
+            Arrays.fill(answered, 0);
+        }
+    }
+
+    private void letACrowdWaitThroughAReset() {
         crowd = many(CLIENTS, _ -> connectWithoutRetries());
         cluster.nodes().forEach(SimulatedNode::kill);
         cluster.runFor(SECOND);
@@ -235,7 +253,6 @@ class StormTest extends EngineScenario {
         long registration = status(manager()).registration();
         cluster.await("all are answered", () -> open == 0);
 
-        assertThat(unknown).isLessThan(600);
         assertThat(commits()).isBetween(60_000L, 60_000 + unknown);
         assertThat(status(manager()).registration()).isEqualTo(registration);
     }
