@@ -100,6 +100,7 @@ The [known issues](../README.md#known-issues) have those that a user can meet. T
 - **A replica that is outvoted together with a seat** [can copy that seat's wrong rows](bugs/a-rebuilt-seat-copies-wrong-memory.md).
 - **Three statements of the manual became narrower.** A restore forgets earlier clean starts. A resumed device loses only to a rival that still has its ID. With TLS, a node whose clock is outside its certificate's dates counts as cut off.
 - **Three tests allow more than they did.** `WorkerPlacementTest` allows 20 ms for 10, `WakeUpsTest` limits a mean of four seconds and not each, and at level 4 `DivergenceTest` no longer demands a rebuild within 2 s.
+  A later review found that the 10 ms cannot come back. The same commit made the test stricter the other way: a stall of 15 ms, where it had 5, must add no thread. For its first 10 ms such a stall gives the same reports as a wave. The two tests together pin the delay to exactly 20 ms, and no promise names it.
 - **Not tried:** the chart in Kubernetes, a rebuild of 40 GB, hours of churn, and the cost of caching each small commit's new rows.
 
 ## The last timings, run by run
