@@ -51,6 +51,7 @@ final class Load implements AutoCloseable {
             Thread.ofPlatform().name("workload").daemon().factory());
     private final CompletableFuture<Boolean> crash = new CompletableFuture<>();
     private final Workload workload;
+    private List<String> problemsBeforeClose = List.of();
 
     /** Returns once both run. */
     Load(Supplier<Options> cluster, FaultOptions options, Chronicle chronicle, History history) {
@@ -59,8 +60,12 @@ final class Load implements AutoCloseable {
         this.cluster = cluster;
         WaveOptions sizes = options.wave;
         wave = Wave.load(cluster, sizes, chronicle::say);
+        StolenTime stolen = new StolenTime(chronicle);
         waveRun = CompletableFuture.runAsync(
-                () -> wave.driver().run(options.rate, UNTIL_STOPPED, chronicle::second),
+                () -> wave.driver().run(options.rate, UNTIL_STOPPED, figures -> {
+                    chronicle.second(figures);
+                    stolen.look();
+                }),
                 Thread.ofPlatform().name("wave").daemon()::start);
         // Clients with a short deadline meet unknown outcomes; those with a long one ride failovers out.
         clients = Stream.iterate(1, seconds -> seconds * 3)
@@ -146,14 +151,14 @@ final class Load implements AutoCloseable {
                         : report.nodes().toString());
     }
 
-    /** The record of faults must be complete. */
+    /** After {@link #close}. The record of faults must be complete. */
     void judgeHistory() {
         double start = chronicle.now();
         Report report = Checker.check(history);
         Map<Verdict, Long> verdicts = history.transactions().stream()
                 .map(Transaction::call)
                 .collect(Collectors.groupingBy(call -> call.verdict(), TreeMap::new, Collectors.counting()));
-        List<String> problems = new ArrayList<>(workload.problems());
+        List<String> problems = new ArrayList<>(problemsBeforeClose);
         problems.addAll(Coverage.gaps(history, workload.committed()));
         boolean passed = report.passed() && problems.isEmpty();
         chronicle.result(
@@ -168,6 +173,8 @@ final class Load implements AutoCloseable {
     public void close() {
         wave.driver().stop();
         wave.close();
+        // A run that ends early must not blame the store for refusals that come from its own closed clients.
+        problemsBeforeClose = List.copyOf(workload.problems());
         clients.forEach(Twinlog::close);
     }
 
