@@ -219,7 +219,9 @@ class StoredSessionsTest {
     @Test
     void aGroupWhoseNameIsTakenOnOneBrokerGetsEachMessageOnce() throws Exception {
         sleeper("picker", "$share/team/picks");
-        Fleet.await(() -> west.queuesKnownAs("team.picks") == 1);
+        // News comes in order, so west then knows that the member has left.
+        sleeper("marker", "marks");
+        Fleet.await(() -> west.queuesKnownAs("marker.marks") == 1);
         west.server().createQueue(QueueConfiguration.of("team.picks").setAddress("elsewhere"));
         BareClient packer = fleet.device(west, "packer", "office");
         assertThat(packer.subscribe("$share/team/picks")).isTrue();

@@ -11,6 +11,7 @@ import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.protocol.ColumnType.STRING;
 
 import io.twinlog.client.Arguments;
+import io.twinlog.client.Row;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
@@ -37,6 +38,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +52,7 @@ import org.slf4j.LoggerFactory;
 public final class Queues implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Queues.class);
     private static final Duration DELETION_IS_KEPT = Duration.ofDays(30);
+    private static final int CLOCK_READINGS = 5;
     private static final String DIFFERS = "the queue exists with another definition";
     public static final String IN_USE = "the queue is exclusive, and another connection owns it";
 
@@ -259,15 +262,20 @@ public final class Queues implements AutoCloseable {
      */
     public boolean wasDeletedAfter(String queue, long millis) {
         Twinlog db = broker.db();
-        long age = System.currentTimeMillis() - millis;
-        return db.reads()
-                .getAsync(table, with("name", queue))
-                .join()
-                .filter(row -> Rows.has(row, "deletedAt") && row.getLong("deletedAt") > millis)
-                .filter(row -> row.table().expires() && !row.isNull(Table.TTL))
-                .filter(row -> row.getLong(Table.TTL) - DELETION_IS_KEPT.toMillis()
-                        > db.tables().expiryTimeMillis(row.table()) - age)
-                .isPresent();
+        Row row = db.reads().getAsync(table, with("name", queue)).join().orElse(null);
+        if (row == null
+                || !Rows.has(row, "deletedAt")
+                || row.getLong("deletedAt") <= millis
+                || !row.table().expires()
+                || row.isNull(Table.TTL)) {
+            return false;
+        }
+        long deletedAt = row.getLong(Table.TTL) - DELETION_IS_KEPT.toMillis();
+        // A slow answer makes the deletion seem earlier.
+        return IntStream.range(0, CLOCK_READINGS).anyMatch(reading -> {
+            long age = System.currentTimeMillis() - millis;
+            return deletedAt > db.tables().expiryTimeMillis(row.table()) - age;
+        });
     }
 
     private void catchUp() {
