@@ -63,7 +63,13 @@ final class LogEraser {
             });
         } else if (isPassed.test(mark.index())) {
             dueAt = NEVER;
-            log.eraseThrough(mark, isErased -> onErased(isErased ? mark.index() : 0));
+            log.eraseThrough(mark, isErased -> {
+                if (isErased) {
+                    onErased(mark.index());
+                } else {
+                    dueAt = context.now() + PAUSE;
+                }
+            });
         }
     }
 

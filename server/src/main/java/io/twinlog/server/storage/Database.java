@@ -1,7 +1,9 @@
 package io.twinlog.server.storage;
 
 import io.twinlog.ports.Store.Page;
+import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
+import io.twinlog.protocol.Keys;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,6 +37,7 @@ final class Database implements AutoCloseable {
     /** A gap this long is worth a merge of its files. */
     private static final int LONG_GAP = 20_000;
 
+    private static final int PAGE_BYTES = 256 << 10;
     private static final int CHANGE_BYTES = 32;
     private static final int KEPT_BATCH_BYTES = 2 << 20;
 
@@ -430,6 +433,21 @@ final class Database implements AutoCloseable {
         } catch (RocksDBException e) {
             // A merge that fails also fails the next write, and is reported then.
             return false;
+        }
+    }
+
+    /** As {@link #verify}, and every live value that has a file of its own. */
+    void readAll() throws IOException {
+        verify();
+        Snapshot snapshot = takeSnapshot();
+        try {
+            byte[] end = {StoreKeys.STORE};
+            Page page = scan(new byte[0], end, Integer.MAX_VALUE, PAGE_BYTES, snapshot);
+            while (page.more()) {
+                page = scan(Keys.successor(page.rows().getLast().key()), end, Integer.MAX_VALUE, PAGE_BYTES, snapshot);
+            }
+        } finally {
+            release(snapshot);
         }
     }
 

@@ -149,6 +149,30 @@ class DroppedTableTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", ".blob"})
+    void aLogWithOldDamageIsNotRewrittenAndGoesOnTakingWrites(String suffix) throws IOException {
+        try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            log.put("a-kept", "k".repeat(200), true);
+        }
+        try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            log.put("b", "1", true);
+            Path old = Folders.list(data.resolve("log/current")).stream()
+                    .filter(file -> file.toString().endsWith(suffix))
+                    .findFirst()
+                    .orElseThrow();
+            byte[] bytes = Files.readAllBytes(old);
+            bytes[suffix.equals(".sst") ? 5 : 100] ^= 1;
+            Files.write(old, bytes);
+            List<Boolean> done = new ArrayList<>();
+            log.store.scrub(done::add);
+            log.runUntil(() -> !done.isEmpty());
+            log.put("z-later", "2", true);
+            assertThat(done).containsExactly(false);
+            assertThat(log.faults).containsExactly(Store.Fault.UNREAD_DAMAGE);
+        }
+    }
+
     private long tableFileBytes() throws IOException {
         return Folders.list(data.resolve("tables/current")).stream()
                 .filter(file -> file.toString().endsWith(".sst"))
