@@ -153,7 +153,7 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     await (await site.connect(port, `to-${id}`)).publishAsync(`orders/${id}`, "queued", { qos: 1 });
   }
 
-  test("a client ID passes only to a user with a pattern for it, or with all topics of the last one", async () => {
+  test("a client ID passes only to a user with a pattern for it, or with the topics of the last one", async () => {
     await leaveSession("pump");
     await assert.rejects(site.connect(port, "pump", { username: "bob", clean: false }), { code: 4 });
     const device = await site.connect(port, "pump", { clean: false });
@@ -167,6 +167,12 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     await assert.rejects(site.connect(port, "pump", { username: "heir" }), { code: 4 });
     await site.twinlog("users change heir --client-ids pump");
     await site.connect(port, "pump", { username: "heir" });
+  });
+
+  test("a user with more topics cannot lock a device out", async () => {
+    await site.connect(port, "sensor", { username: "bob" });
+    await assert.rejects(site.connect(port, "sensor"), { code: 4 });
+    await site.connect(port, "sensor", { username: "bob" });
   });
 
   test(
@@ -222,9 +228,12 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
   });
 
   test("a device whose user and tenant have dots publishes in an outage", async () => {
-    await site.twinlog("users add j.doe --tenant doe.org", "key");
+    await site.twinlog("users add j.doe --tenant doe.org --roles old", "key");
     await site.twinlog("put mqtt_policies subject=user:j.doe publish=%t/%u/#");
     const device = await site.connect(port, "j1", { username: "j.doe" });
+    await site.twinlog("users change j.doe --roles new");
+    // This has the agent read the change, and no more.
+    await assert.rejects(site.connect(port, "j2", { username: "j.doe", password: "wrong" }), { code: 4 });
     await site.cluster("down");
     let isAcknowledged = false;
     device.publish("doe.org/j.doe/x", "yes", { qos: 1 }, (error) => (isAcknowledged = !error));

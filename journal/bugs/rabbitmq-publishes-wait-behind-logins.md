@@ -8,6 +8,6 @@
 
 **Fix.** The agent closes each connection after one answer.
 
-**Cost.** Each question opens a connection.
+**Cost.** Each question opens a connection. In one trial on crowded cores, a device published to 280 to 500 new topics a second, against 620 to 1,130 with 0.6.0.
 
 **Test.** "no connection is kept alive …" in `rabbitmq.test.js`.

@@ -20,7 +20,7 @@ final class FollowedUsers {
     /** @param shorter one for each of its name's {@linkplain RoutingKeys#beginningsOf beginnings} */
     record User(Login login, List<Login> shorter) {
         boolean isWithinAnother() {
-            return shorter.stream().anyMatch(Login::isUserEnabled);
+            return shorter.stream().anyMatch(other -> other.roles().isPresent());
         }
 
         private Stream<Login> logins() {
@@ -66,7 +66,9 @@ final class FollowedUsers {
             }
         };
         return new User(
-                logins.follow(name, listener),
-                RoutingKeys.beginningsOf(name).stream().map(logins::observe).toList());
+                logins.observe(name, listener),
+                RoutingKeys.beginningsOf(name).stream()
+                        .map(shorter -> logins.observe(shorter, () -> {}))
+                        .toList());
     }
 }

@@ -8,6 +8,7 @@ import io.twinlog.broker.Policies.TopicList;
 import io.twinlog.broker.Users;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.TopicFilter;
+import io.twinlog.protocol.Failure;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -59,7 +60,7 @@ public final class RabbitMqRules {
         this.vhosts = vhosts;
         this.exchange = exchange;
         this.followed = new FollowedUsers(logins, login -> {
-            var _ = prepareFor(login.computeRights());
+            var _ = prepareFor(login);
         });
     }
 
@@ -72,7 +73,7 @@ public final class RabbitMqRules {
         return login.verdict()
                 .thenCompose(verdict -> verdict != Login.Verdict.ACCEPTED
                         ? NO
-                        : CompletableFuture.allOf(followed.get(user), prepareFor(login.rights()))
+                        : CompletableFuture.allOf(followed.get(user), prepareFor(login))
                                 .thenCompose(_ -> claimId(form, login)))
                 .thenApply(passes -> !passes
                         ? DENY
@@ -89,7 +90,8 @@ public final class RabbitMqRules {
     }
 
     /** Reads now what later questions will need, since they may come in an outage. */
-    private CompletableFuture<?> prepareFor(Rights rights) {
+    private CompletableFuture<?> prepareFor(Login login) {
+        Rights rights = login.rightsAs("any");
         boolean hasFirstWildcard = Stream.of(rights.publish(), rights.subscribe())
                 .flatMap(topics -> Stream.ofNullable(topics.allow()))
                 .flatMap(List::stream)
@@ -104,29 +106,41 @@ public final class RabbitMqRules {
         if (client == null || vhost == null || !mayEnter(login.rights(), vhost)) {
             return YES;
         }
-        return lastUsers.claim(
-                client,
-                vhost,
-                form.text("username"),
-                last -> login.claimant().isEntitled()
-                        ? YES
-                        : followed.get(last)
-                                .thenApply(former -> covers(
-                                        rightsOf(login, client).subscribe(),
-                                        former.login().roles().isPresent()
-                                                ? rightsOf(former.login(), client)
-                                                        .subscribe()
-                                                : Rights.Topics.ALL)));
+        return lastUsers
+                .claim(
+                        client,
+                        vhost,
+                        form.text("username"),
+                        last -> login.claimant().isEntitled() ? YES : hasTopicsOf(last, login, client))
+                .thenApply(isClaimed -> {
+                    if (!isClaimed) {
+                        broker.noteUnavailable(new IllegalStateException("the client ID " + Failure.quote(client)
+                                + " last had a user with other topics. Give its new user a pattern for it"));
+                    }
+                    return isClaimed;
+                });
     }
 
-    private static boolean covers(Rights.Topics own, Rights.Topics others) {
-        List<TopicFilter> allow = own.allow();
-        List<TopicFilter> wanted = others.allow();
-        return others.deny().containsAll(own.deny())
-                && (allow == null
-                        || (wanted != null
-                                && wanted.stream()
-                                        .allMatch(filter -> allow.stream().anyMatch(rule -> rule.covers(filter)))));
+    /** A user with more topics could not give the ID back. */
+    private CompletableFuture<Boolean> hasTopicsOf(String other, Login login, String client) {
+        return followed.get(other).thenApply(user -> {
+            Rights.Topics own = rightsOf(login, client).subscribe();
+            Rights.Topics others = user.login().roles().isPresent()
+                    ? rightsOf(user.login(), client).subscribe()
+                    : Rights.Topics.ALL;
+            return covers(own, others) && covers(others, own);
+        });
+    }
+
+    private static boolean covers(Rights.Topics wide, Rights.Topics narrow) {
+        List<TopicFilter> allow = wide.allow();
+        List<TopicFilter> wanted = narrow.allow();
+        if (!narrow.deny().containsAll(wide.deny())) {
+            return false;
+        } else if (allow == null || wanted == null) {
+            return allow == null;
+        }
+        return wanted.stream().allMatch(filter -> allow.stream().anyMatch(rule -> rule.covers(filter)));
     }
 
     CompletableFuture<String> vhost(Form form) {

@@ -36,7 +36,7 @@ public final class Login extends Chain<Login> {
         ENABLED,
         PASSWORD_OR_NO_ROW,
         NOTHING,
-        /** No row accepts or refuses it. */
+        /** Like {@link #ENABLED}, but no change of the row ends it. */
         OBSERVER
     }
 
@@ -87,8 +87,6 @@ public final class Login extends Chain<Login> {
 
     /** Set while the broker's own checks alone stand for it. */
     volatile boolean isExternal;
-    /** Kept only for an observer. */
-    volatile boolean isUserEnabled;
     /** Null before a row has accepted it, and once it is revoked. */
     volatile @Nullable Grant grant;
 
@@ -137,7 +135,7 @@ public final class Login extends Chain<Login> {
     }
 
     boolean isFoundByPassword() {
-        return kind != Kind.PASSWORD_ONCE && kind != Kind.SAME_HASH && kind != Kind.ENABLED;
+        return kind != Kind.PASSWORD_ONCE && kind != Kind.SAME_HASH && kind != Kind.ENABLED && kind != Kind.OBSERVER;
     }
 
     /** Fails if Twinlog does not answer, or the password cannot be checked now. */
@@ -158,11 +156,6 @@ public final class Login extends Chain<Login> {
     /** Whether no row has accepted it, and the broker's own checks stand for it. */
     public boolean isExternal() {
         return isExternal;
-    }
-
-    /** For one from {@link Logins#observe}. */
-    public boolean isUserEnabled() {
-        return isUserEnabled;
     }
 
     /** Those that it has, or had at its end. Empty if it was refused or revoked. */

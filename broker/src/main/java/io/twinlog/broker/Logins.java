@@ -126,9 +126,9 @@ public final class Logins implements AutoCloseable {
         return begin(new Login(Kind.ENABLED, user, new byte[0], null, listener));
     }
 
-    /** Keeps {@link Login#isUserEnabled} current, whether or not a user has the name. It gets no rights. */
-    public Login observe(String name) {
-        return begin(new Login(Kind.OBSERVER, name, new byte[0], null, () -> {}));
+    /** Like {@link #follow}, but it is never revoked. It has roles and rights whenever an enabled user has the name. */
+    public Login observe(String name, Login.Listener listener) {
+        return begin(new Login(Kind.OBSERVER, name, new byte[0], null, listener));
     }
 
     /** Checks a login that has ended once more. Its password is hashed only if the row has lost the hash that accepted it. */
@@ -175,7 +175,7 @@ public final class Logins implements AutoCloseable {
         thread.execute(() -> {
             Account account = accounts.get(user);
             for (Login login : Chain.copy(account == null ? null : account.logins)) {
-                if (login.grant != null && login.firstReadBy.compareTo(at) < 0) {
+                if (login.grant != null && login.kind != Kind.OBSERVER && login.firstReadBy.compareTo(at) < 0) {
                     refuse(login, Verdict.BAD_USER, User.DISABLED);
                 }
             }
@@ -286,7 +286,7 @@ public final class Logins implements AutoCloseable {
     private void judgeAll(Account account, User former) {
         boolean lostARole = !account.row.roles().containsAll(former.roles());
         for (Login login : Chain.copy(account.logins)) {
-            if (lostARole && login.grant != null) {
+            if (lostARole && login.grant != null && login.kind != Kind.OBSERVER) {
                 refuse(login, Verdict.BAD_USER);
             } else if (login.firstRead.isDone()) {
                 judge(login, account);
@@ -301,8 +301,7 @@ public final class Logins implements AutoCloseable {
         if (login.listener == null) {
             return;
         } else if (login.kind == Kind.OBSERVER) {
-            login.isUserEnabled = row.state() == User.State.ENABLED;
-            login.onVerdict(Verdict.BAD_USER);
+            show(login, row);
         } else if (login.kind == Kind.ENABLED) {
             conclude(login, account, Optional.empty());
         } else if (match != null && row.passwords().contains(match)) {
@@ -318,6 +317,15 @@ public final class Logins implements AutoCloseable {
         } else {
             checkPassword(login, account);
         }
+    }
+
+    private void show(Login observer, User row) {
+        if (row.state() == User.State.ENABLED) {
+            grant(observer, new Login.Grant(row, null));
+        } else {
+            observer.grant = null;
+        }
+        observer.onVerdict(observer.grant == null ? Verdict.BAD_USER : Verdict.ACCEPTED);
     }
 
     private void checkPassword(Login login, Account account) {
