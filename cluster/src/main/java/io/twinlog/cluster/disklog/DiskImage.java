@@ -39,7 +39,8 @@ record DiskImage(
         @Nullable List<Entry> tail,
         boolean tailIsPartial,
         long condemnedDisk,
-        long suspectBoot) {
+        long suspectBoot,
+        boolean holdsDroppedRows) {
 
     List<Entry> entries() {
         return tail == null ? List.of() : tail;

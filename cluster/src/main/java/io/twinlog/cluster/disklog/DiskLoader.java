@@ -61,7 +61,8 @@ final class DiskLoader {
                 LogKeys.COMMITTED,
                 LogKeys.CONDEMNED,
                 LogKeys.SUSPECT,
-                LogKeys.EPOCH_ABOVE);
+                LogKeys.EPOCH_ABOVE,
+                LogKeys.HOLDS_DROPPED_ROWS);
         logStore.get(
                 logKeys,
                 log -> tableStore.get(
@@ -118,7 +119,8 @@ final class DiskLoader {
                                         decode(log.get(8).or(tables::getLast), ByteSource::readLong)
                                                 .orElse(0L),
                                         decode(log.get(9), ByteSource::readVarLong)
-                                                .orElse(0L));
+                                                .orElse(0L),
+                                        log.get(11).isPresent());
                             } catch (MalformedException malformed) {
                                 damaged.accept(String.valueOf(malformed.getMessage()));
                                 return;

@@ -3,7 +3,6 @@ package io.twinlog.cluster.disklog;
 import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.ports.WriteBatch;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,15 +23,13 @@ final class LogEraser {
     private long dueAt = NEVER;
     private @Nullable LogMark flushed;
 
-    LogEraser(ClusterContext context, DiskTables tables, DiskLog log) {
+    LogEraser(ClusterContext context, DiskTables tables, DiskLog log, boolean holdsDroppedRows) {
         this.context = context;
         this.tables = tables;
         this.log = log;
-        context.ports.logStore().get(List.of(LogKeys.HOLDS_DROPPED_ROWS), found -> {
-            if (found.getFirst().isPresent()) {
-                want(tables.applied().index());
-            }
-        });
+        if (holdsDroppedRows) {
+            want(tables.applied().index());
+        }
     }
 
     private void want(long index) {

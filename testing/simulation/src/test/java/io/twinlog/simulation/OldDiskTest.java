@@ -1,10 +1,5 @@
 package io.twinlog.simulation;
 
-import io.twinlog.node.leader.EngineSettings;
-import io.twinlog.ports.FeatureLevel;
-import io.twinlog.node.NodeSettings;
-import io.twinlog.cluster.ClusterSettings;
-import io.twinlog.bugs.KnownBug;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
@@ -14,9 +9,14 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
+import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.cluster.ClusterStatus;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.ports.Coverage;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.simulation.world.Disk;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -410,26 +410,31 @@ class OldDiskTest {
         return nodes.stream().map(SimulatedNode::name).toList();
     }
 
+    @Test
+    @KnownBug(journal = "a-replica-misses-a-restore-to-a-lower-level", failsWith = "the replica follows")
+    void aReplicaFollowsARestoreToALowerLevel() {
+        cluster = SimulatedCluster.start(1, 1, settings -> atLevel(settings, FeatureLevel.RELEASE_0_6));
+        SimulatedNode seat = cluster.awaitLeader();
+        Runnable snapshot = OldCopies.take(seat);
+        NodeSettings held = seat.settings();
+        SimulatedNode replica = cluster.addReplica();
+        seat.kill();
+        cluster.nodes().forEach(node -> node.setSettings(atLevel(node.settings().cluster(), FeatureLevel.HIGHEST)));
+        cluster.nodes().forEach(SimulatedNode::start);
+        cluster.awaitReady(cluster.nodes());
+        cluster.await("the level rises", () -> replica.node().cluster().featureLevel() == FeatureLevel.HIGHEST);
 
-@Test @KnownBug(journal = "a-replica-misses-a-restore-to-a-lower-level", failsWith = "the replica follows")
-void aReplicaFollowsARestoreToALowerLevel() {
- cluster = SimulatedCluster.start(1, 1, settings -> atLevel(settings, FeatureLevel.RELEASE_0_6));
- SimulatedNode seat = cluster.awaitLeader();
- Runnable snapshot = OldCopies.take(seat);
- NodeSettings held = seat.settings();
- SimulatedNode replica = cluster.addReplica();
- seat.kill();
- cluster.nodes().forEach(node -> node.setSettings(atLevel(node.settings().cluster(), FeatureLevel.HIGHEST)));
- cluster.nodes().forEach(SimulatedNode::start);
- cluster.awaitReady(cluster.nodes());
- cluster.await("the level rises", () -> replica.node().cluster().featureLevel() == FeatureLevel.HIGHEST);
+        seat.kill();
+        snapshot.run();
+        seat.setSettings(held);
+        OldCopies.startRestored(seat);
+        cluster.awaitReady(List.of(seat));
+        cluster.runFor(30 * SECOND);
 
- seat.kill(); snapshot.run(); seat.setSettings(held); OldCopies.startRestored(seat);
- cluster.awaitReady(List.of(seat));
- cluster.runFor(30 * SECOND);
+        assertThat(replica.ready()).as("the replica follows").isTrue();
+    }
 
- assertThat(replica.ready()).as("the replica follows").isTrue();
-}
-
-private static NodeSettings atLevel(ClusterSettings settings, int level) { return new NodeSettings(settings.withHighestLevel(level), EngineSettings.DEFAULT); }
+    private static NodeSettings atLevel(ClusterSettings settings, int level) {
+        return new NodeSettings(settings.withHighestLevel(level), EngineSettings.DEFAULT);
+    }
 }

@@ -15,6 +15,7 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.node.leader.EngineSettings;
+import io.twinlog.ports.Coverage;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.Version;
@@ -192,7 +193,7 @@ class ExactlyOnceTest extends EngineScenario {
         reset();
         thaw();
 
-        assertThat(await(call).version().epoch()).isEqualTo(2);
+        assertFollowsOneReset(await(call).version().epoch());
         assertCounts(MEMORY + " " + DISK, 1);
     }
 
@@ -260,7 +261,7 @@ class ExactlyOnceTest extends EngineScenario {
         await(cluster.connect().tables().dropAsync(MEMORY));
         thaw();
 
-        assertThat(await(call).epoch()).isEqualTo(2);
+        assertFollowsOneReset(await(call).epoch());
         assertCounts(DISK, 1);
     }
 
@@ -411,5 +412,13 @@ class ExactlyOnceTest extends EngineScenario {
 
     private void assertCounts(String tables, long expected) {
         assertThat(Stream.of(tables.split(" ")).map(table -> count(table, "a"))).containsOnly(expected);
+    }
+
+    /** After a power cut the epoch skips numbers. */
+    private void assertFollowsOneReset(long epoch) {
+        assertThat(cluster.world().trace().count(Coverage.EPOCH_PROPOSED)).isEqualTo(2);
+        assertThat(epoch)
+                .isGreaterThan(1)
+                .isEqualTo(cluster.awaitLeader().node().engine().epoch());
     }
 }
