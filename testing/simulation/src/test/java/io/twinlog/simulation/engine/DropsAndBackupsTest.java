@@ -3,8 +3,10 @@ package io.twinlog.simulation.engine;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.Watch;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedNode;
@@ -111,6 +113,23 @@ class DropsAndBackupsTest extends EngineScenario {
         assertThat(cluster.nodes()).noneMatch(DropsAndBackupsTest::logHasSecret);
         reset();
         await(increment(db, "a", MEMORY));
+    }
+
+    @Test
+    @KnownBug(journal = "a-drop-before-the-upgrade-stays-in-the-log", failsWith = "logs with the dropped row")
+    void theDiskLogLosesWhatTheLastReleaseDropped() {
+        restartWith(1, FeatureLevel.HIGHEST);
+        SimulatedNode node = manager();
+        run(steps -> steps.put(DISK, id("secret")));
+        await(db.tables().dropAsync(DISK));
+        // The tables are flushed by then, so the drop is not applied again.
+        cluster.runFor(40 * SECOND);
+        node.kill();
+        // Release 0.6 leaves no such mark.
+        node.logDisk().tamper(new byte[] {0, 'x'}, null);
+        node.start();
+        cluster.runFor(70 * SECOND);
+        assertThat(cluster.nodes()).as("logs with the dropped row").noneMatch(DropsAndBackupsTest::logHasSecret);
     }
 
     private static boolean logHasSecret(SimulatedNode node) {
