@@ -8,4 +8,6 @@
 
 **Cause.** Such calls find room in the disk log at once, and the forecast goes by commits that have already left it. The earlier entry has two attempts.
 
+**Tried.** A forecast that follows the slowest recent commits, and not their mean. On four seeds, the unknown outcomes fell from 703 to 907 down to 221 to 440, and three seeds still had under 0.9 of the peak. Refusing from a sixteenth of the stage as well left 53 to 106, at 0.4 of the peak.
+
 **Test.** `CollapseTest.soItIsWithWideDiskWritesAndShortTimeouts`, which is expected to fail.
