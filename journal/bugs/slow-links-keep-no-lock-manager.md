@@ -6,8 +6,10 @@
 
 **How it shows.** The scenario narrows every link to 1 Mbit/s, with a queue of about a second. Commits take over 400 ms, and the lead moves again and again. No answer is wrong.
 
-**Cause.** Leaders and candidates wait for answers only about as long as `--silence-ms`, whatever round trips they have seen. Flow control holds the logs back, but not the answers and watches that share the link.
+**Cause.** Leaders and candidates wait for answers only about as long as `--silence-ms`, whatever round trips they have seen. A node also gives up a new connection after 500 ms. Flow control holds the logs back, but not the answers and watches that share the link.
 
-**Tried.** [Slower beacons](beacons-fill-narrow-links.md). In one run a lock manager then followed within 4 s, but did not last. Timeouts that grow with failed elections were not tried, nor a growing pause between pre-votes.
+**Tried.** [Slower beacons](beacons-fill-narrow-links.md). In one run a lock manager then followed within 4 s, but did not last.
+A second attempt measured round trips from beacons, and lengthened the waits of elections, leaders and hand-overs while a majority was slow. The test below then passed in 37 seeds of 40. In two of the others the lock manager lasted, but the client kept turning from one detour to the next before its attach was answered.
+The scenario still failed: the lead moved after 1 s, before the slowness could be noticed, and 5,210 calls failed. That attempt would also replace a silent leader up to 6.4 s later after such a spell. It is not in this release.
 
 **Test.** `NarrowLinksTest.aMajorityCommitsThoughItsRoundTripsTakeASecond`, which is expected to fail.
