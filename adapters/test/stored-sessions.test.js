@@ -170,25 +170,21 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     await until(() => site.connect(other, "vanished", { username: "bob" }).catch(() => false));
   });
 
-  test(
-    "and an unstamped session that is gone no longer keeps other users out",
-    { todo: "journal/bugs/a-lost-unstamped-session-keeps-its-id.md" },
-    async () => {
-      const first = await startBroker("home", new Store());
-      await resumes(first, "lost-stamped");
-      first.stop();
-      const simple = connect(site.socketOf("home"));
-      simple.write(
-        `${JSON.stringify({ id: 1, op: "admit", client: "lost-plain", user: "ada", password: "key", keepSession: true })}\n`,
-      );
-      assert.match(`${await once(simple, "data")}`, /"connection"/);
-      simple.destroy();
-      await until(async () => (await site.brokersOf("lost-plain")).length === 0);
-      await startBroker("home", new Store());
-      await until(() => site.connect(other, "lost-stamped", { username: "bob" }).catch(() => false));
-      await assert.doesNotReject(site.connectPatiently(other, "lost-plain", { username: "bob" }));
-    },
-  );
+  test("and an unstamped session that is gone no longer keeps other users out", async () => {
+    const first = await startBroker("home", new Store());
+    await resumes(first, "lost-stamped");
+    first.stop();
+    const simple = connect(site.socketOf("home"));
+    simple.write(
+      `${JSON.stringify({ id: 1, op: "admit", client: "lost-plain", user: "ada", password: "key", keepSession: true })}\n`,
+    );
+    assert.match(`${await once(simple, "data")}`, /"connection"/);
+    simple.destroy();
+    await until(async () => (await site.brokersOf("lost-plain")).length === 0);
+    await startBroker("home", new Store());
+    await until(() => site.connect(other, "lost-stamped", { username: "bob" }).catch(() => false));
+    await assert.doesNotReject(site.connectPatiently(other, "lost-plain", { username: "bob" }));
+  });
 
   test("with its queued messages", async () => {
     const home = await startBroker("home", new Store());
@@ -217,15 +213,15 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
   }
 
   /** @param {string} clientId */
-  const hasMark = async (clientId) =>
-    new RegExp(`"${clientId}".*"stale":"[^"]*old`).test(await site.twinlog("scan mqtt_sessions --json"));
+  const hasMark = async (clientId, broker = "old") =>
+    new RegExp(`"${clientId}".*"stale":"[^"]*${broker}`).test(await site.twinlog("scan mqtt_sessions --json"));
 
-  /** Waits until a clean start of a new ID does, or does not, leave a mark for "old". @param {boolean} leavesMark */
-  async function untilCleanStart(leavesMark) {
+  /** Waits until a clean start of a new ID does, or does not, leave a mark for a broker. @param {boolean} leavesMark */
+  async function untilCleanStart(leavesMark, broker = "old") {
     let clientId = "";
     await until(async () => {
       await startCleanElsewhere((clientId = randomUUID()));
-      return (await hasMark(clientId)) === leavesMark;
+      return (await hasMark(clientId, broker)) === leavesMark;
     });
     return clientId;
   }
@@ -304,15 +300,25 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     assert.equal(await resumes(await startBroker("twin", store), "unseen"), true);
   });
 
-  test(
-    "but not another user's, after a restore",
-    { todo: "journal/bugs/a-stranger-ends-a-session-after-a-restore.md" },
-    async () => {
-      await site.twinlog("backup --to ownerless");
-      await resumes(await startBroker("home", new Store(), () => ["owned"]), "owned");
-      await site.restore("ownerless");
-      await until(async () => (await site.twinlog("scan mqtt_sessions --json")).includes('"owned"'));
-      await assert.rejects(site.connectPatiently(other, "owned", { username: "bob" }), { code: 2 });
-    },
-  );
+  test("but not another user's, after a restore", async () => {
+    await site.twinlog("backup --to ownerless");
+    await resumes(await startBroker("home", new Store(), () => ["owned"]), "owned");
+    await site.restore("ownerless");
+    await until(async () => (await site.twinlog("scan mqtt_sessions --json")).includes('"owned"'));
+    await assert.rejects(site.connectPatiently(other, "owned", { username: "bob" }), { code: 2 });
+  });
+
+  test("but not another user's that its broker cannot list, after a restore", async () => {
+    await site.twinlog("backup --to unlisted");
+    await site.startAgent("mute");
+    const home = await startBroker("mute", new Store());
+    for (const clientId of ["coveted", "given-up"]) await resumes(home, clientId);
+    await site.restore("unlisted");
+    await untilCleanStart(true, "mute");
+    for (const clientId of ["coveted", "given-up"])
+      await (await site.connectPatiently(other, clientId, { username: "bob" })).endAsync();
+    await until(async () => (await site.brokersOf("given-up")).length + (await site.brokersOf("coveted")).length === 0);
+    await startCleanElsewhere("given-up");
+    assert.deepEqual([await resumes(home, "coveted"), await resumes(home, "given-up")], [true, false]);
+  });
 });

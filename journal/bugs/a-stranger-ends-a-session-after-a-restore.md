@@ -1,11 +1,14 @@
-# After a restore, another user can end a session that is younger than the backup
+# After a restore, another user could end a session that is younger than the backup
 
-**Open.** Found by an independent test of the brokers.
+**Found by** an independent test of the brokers.
 
-**How it shows.** A session with three messages began on Artemis after the backup. After the restore, another user's clean start on another broker was let in, and ended it.
+**How it showed.** A session with three messages began on Artemis after the backup. After the restore, another user's clean start on another broker was let in, and ended it.
 
-**Cause.** `SessionAudit` lists the session again with no user, so `Sessions.checking` admits anybody. `SessionClaim.judge` does not look at the owner of a stale session.
+**Cause.** `SessionAudit` listed the session again with no user, so `Sessions.checking` admitted anybody. And a clean start ended every older session, whoever's it was.
 
-**Tried.** Nothing was built. A stamp has only a fingerprint of its user. The row could keep that of the clean start's user beside `endedAt`, so that `Holders.ends` spares other users' sessions. That must not revive a session which an earlier clean start ended.
+**Fix.** The audit takes the owner from the session's stamp, and the row then keeps other users out. It also lets that owner in if the restored row names somebody else.
+Before a session is listed, or if its store cannot list it, nothing can know that its ID is taken. So the row keeps each user's last clean start (`CleanStarts`), which ends only that user's stamped sessions unless the user is entitled to the ID.
 
-**Test.** "but not another user's, after a restore" in `adapters/test/stored-sessions.test.js`, which is expected to fail.
+**Cost.** One column in `mqtt_sessions`, a SHA-256 of the user's name in each admission, and a read of the store for each ID that Aedes lists.
+
+**Test.** "but not another user's, after a restore" and "but not another user's that its broker cannot list, after a restore" in `adapters/test/stored-sessions.test.js`; `HoldersTest`.

@@ -103,9 +103,13 @@ export class Admissions {
   /**
    * A connection leaves its session behind, so it is looked for first.
    * @param {string} id
+   * @param {boolean} isPlain whether Twinlog knows neither of its session's stamp nor of its end
    */
-  async isStored(id) {
-    return this.#latest.has(id) || this.#owners.has(id) || hasSession(this.#broker.persistence, { id });
+  async audit(id, isPlain) {
+    if (this.#latest.has(id) || this.#owners.has(id)) return { stored: true };
+    const store = this.#broker.persistence;
+    const [stamp] = await stampsOf(store, id);
+    return { stored: !!stamp || (await hasSession(store, { id }, isPlain)), stamp };
   }
 
   /**

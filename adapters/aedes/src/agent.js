@@ -87,7 +87,7 @@ export class Agent {
 
   /**
    * @param {import("./types.js").Options} options
-   * @param {{ report(lostSocket: AbortSignal): void, isStored(clientId: string): Promise<boolean> }} sessions
+   * @param {{ report(lostSocket: AbortSignal): void, audit(clientId: string, isPlain: boolean): Promise<Message> }} sessions
    */
   constructor({ socket, warn = console.warn }, sessions) {
     this.#sessions = sessions;
@@ -256,15 +256,15 @@ export class Agent {
     if (event.event === "close") connection?.end(event.why, event.publish);
     else if (event.event === "rights") connection?.update(event);
     else if (event.event === "restored") this.#sessions.report(this.#lostSocket.signal);
-    else if (event.event === "audit") this.#audit(event.client, this.#lostSocket.signal);
+    else if (event.event === "audit") this.#audit(event, this.#lostSocket.signal);
   }
 
   /**
-   * @param {string} client
+   * @param {Message} question
    * @param {AbortSignal} lostSocket
    */
-  async #audit(client, lostSocket) {
-    const stored = await this.#sessions.isStored(client).catch(() => true);
-    if (!lostSocket.aborted) this.#link.send({ op: "audited", client, stored });
+  async #audit({ client, plain = false }, lostSocket) {
+    const found = await this.#sessions.audit(client, plain).catch(() => ({ stored: true }));
+    if (!lostSocket.aborted) this.#link.send({ op: "audited", client, ...found });
   }
 }

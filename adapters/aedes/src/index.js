@@ -21,7 +21,7 @@ export function useTwinlog(broker, options) {
   let onReported = () => {};
   const agent = new Agent(options, {
     report: async (lostSocket) => (await older.report(lostSocket)) && onReported(),
-    isStored: (clientId) => admissions.isStored(clientId),
+    audit: (clientId, isPlain) => admissions.audit(clientId, isPlain),
   });
   /** @type {OlderSessions} */
   const older = new OlderSessions(/** @type {Broker} */ (broker).persistence, agent, options);

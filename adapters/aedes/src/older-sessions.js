@@ -1,6 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { backOffMs } from "./link.js";
-import { hasUnlistedSessions, joinStore, noteAllListed, RESERVED_ID } from "./sessions.js";
+import { hasUnlistedSessions, joinStore, noteAllListed, RESERVED_ID, stampsOf } from "./sessions.js";
 
 /**
  * @import { Agent } from "./agent.js"
@@ -9,6 +9,9 @@ import { hasUnlistedSessions, joinStore, noteAllListed, RESERVED_ID } from "./se
 
 /** A page stays under the agent's limit for a line, even if each character needs an escape. */
 const PAGE_CHARS = 32_768;
+
+/** What an ID's stamp counts for. It needs no escapes. */
+const STAMP_CHARS = 20;
 
 /** The other brokers hear of a change within this time. */
 const NEWS_MS = 1000;
@@ -77,9 +80,10 @@ export class OlderSessions {
    */
   async #reportOnce(lostSocket) {
     /** @type {(clients: string[], complete: boolean) => ReturnType<Agent["request"]>} */
-    const send = (clients, complete) => {
+    const send = async (clients, complete) => {
+      const stamps = await Promise.all(clients.map(async (id) => (await stampsOf(this.#store, id))[0] ?? ""));
       lostSocket.throwIfAborted();
-      return this.#agent.request({ op: "stored", clients, complete });
+      return this.#agent.request({ op: "stored", clients, stamps, complete, auditAll: true });
     };
     const { storedClients } = this.#options;
     const { broker, origin, exist } = await this.survey();
@@ -95,7 +99,7 @@ export class OlderSessions {
     let chars = 0;
     for await (const id of (await storedClients?.()) ?? []) {
       if (id !== RESERVED_ID) page.push(id);
-      if ((chars += id.length + 1) < PAGE_CHARS) continue;
+      if ((chars += id.length + STAMP_CHARS) < PAGE_CHARS) continue;
       await send(page, false);
       [page, chars] = [[], 0];
     }

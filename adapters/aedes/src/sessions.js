@@ -79,6 +79,9 @@ const listedIn = (origin) => `${RESERVED_ID}/listed/${encodeURIComponent(origin)
 /** @type {(store: Persistence, origin: string) => Promise<void>} */
 export const noteAllListed = (store, origin) => addTopic(store, RESERVED_ID, listedIn(origin));
 
+/** The store has this one if it was new when the adapter first saw it, so that each of its sessions has a stamp. */
+const ALL_STAMPED = `${RESERVED_ID}/all/stamped`;
+
 /**
  * Whether the store may have sessions that these tables lack. Aedes's stores can count their clients, but not list them.
  * @param {Persistence} store
@@ -88,20 +91,25 @@ export async function hasUnlistedSessions(store, origin) {
   const readNotes = async () => (await store.subscriptionsByClient({ id: RESERVED_ID })).map(({ topic }) => topic);
   const notes = await readNotes();
   if (notes.includes(listedIn(origin))) return false;
-  if ((await store.countOffline()).clientsCount === Math.min(notes.length, 1)) await noteAllListed(store, origin);
+  if ((await store.countOffline()).clientsCount === Math.min(notes.length, 1)) {
+    if (notes.length === 0) await addTopic(store, RESERVED_ID, ALL_STAMPED);
+    await noteAllListed(store, origin);
+  }
   // Another broker may have found it empty meanwhile.
   return !(await readNotes()).includes(listedIn(origin));
 }
 
 /**
- * Whether the store still has a session that is stamped, or that a clean start has ended.
+ * Whether the store still has a session.
  * @param {Persistence} store
  * @param {Owner} owner
+ * @param {boolean} isPlain whether it may have no stamp, and still count
  */
-export async function hasSession(store, owner) {
+export async function hasSession(store, owner, isPlain) {
   if ((await store.subscriptionsByClient({ ...owner, withStamp: true })).length > 0) return true;
   for await (const queued of store.outgoingStream(owner)) if (queued) return true;
   // No store says whether it has unreleased messages of QoS 2.
+  if (isPlain) return !!store.cleanIncoming && !(await topicsOf(store, RESERVED_ID)).includes(ALL_STAMPED);
   await store.cleanIncoming?.(owner);
   return false;
 }

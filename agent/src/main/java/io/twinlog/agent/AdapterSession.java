@@ -51,7 +51,7 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
         this.clock = new ReadClock(channel);
         this.devices = new AdapterDevices(link, broker, ticketKey, everyones);
         this.sessions = new StoredSessions(
-                broker.sessionAudit(), clientId -> link.onThread(() -> link.out.write(Answers.audit(clientId))));
+                broker.sessionAudit(), (clientId, isPlain) -> link.onThread(() -> link.out.write(Answers.audit(clientId, isPlain))));
     }
 
     static void serve(Channel channel, Broker broker, TicketKey ticketKey, OpenConnections everyones) {
@@ -104,13 +104,13 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
                 ask(connection, reply, held -> recorded(held.confirmDiscarded(all)));
             }
             case Messages.Hello() -> greet(reply);
-            case Messages.Stored(var clients, boolean isLast) ->
+            case Messages.Stored page ->
                 link.when(
-                        sessions.list(clients, isLast),
+                        sessions.list(page),
                         isComplete -> reply.send(json -> json.writeBooleanField("complete", isComplete)),
                         reply::fail);
-            case Messages.Audited(String client, boolean isStored) -> {
-                sessions.onAnswer(client, isStored);
+            case Messages.Audited answer -> {
+                sessions.onAnswer(answer);
                 reply.send(json -> {});
             }
         }

@@ -91,10 +91,10 @@ final class Answers {
         };
     }
 
-    static Json.Output audit(String clientId) {
+    static Json.Output audit(String clientId, boolean isPlain) {
         return out -> {
             out.writeStringField("event", "audit");
-            out.writeStringField("client", clientId);
+            out.writeStringField("client", clientId); if (isPlain) { out.writeBooleanField("plain", true); }
         };
     }
 

@@ -1,5 +1,7 @@
 package io.twinlog.agent;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -51,9 +53,9 @@ final class Messages {
 
     record Hello() implements Call {}
 
-    record Stored(List<String> clients, boolean isComplete) implements Call {}
+    record Stored(List<String> clients, Map<String, String> stamps, boolean isComplete, boolean auditsAll) implements Call {}
 
-    record Audited(String client, boolean isStored) implements Call {}
+    record Audited(String client, boolean isStored, String stamp) implements Call {}
 
     private Messages() {}
 
@@ -114,16 +116,13 @@ final class Messages {
                 yield new Hello();
             }
             case "stored" ->
-                new Stored(
-                        line.allowOnly(List.of("id", "op", "clients", "complete"))
-                                .optional("clients", ids -> ids.list(Input::text), List.of()),
-                        line.field("complete").bool());
+                stored(line.allowOnly(List.of("id", "op", "clients", "stamps", "complete", "auditAll")));
             case "audited" ->
                 new Audited(
-                        line.allowOnly(List.of("id", "op", "client", "stored"))
+                        line.allowOnly(List.of("id", "op", "client", "stored", "stamp"))
                                 .field("client")
                                 .text(),
-                        line.field("stored").bool());
+                        line.field("stored").bool(), line.optional("stamp", Input::text, ""));
             default ->
                 throw op.bad(
                         "expected check, take, withdraw, judge, record, admit, release, resume, discarded, hello, stored or audited, found "
@@ -131,7 +130,16 @@ final class Messages {
         };
     }
 
-    private static List<String> brokers(Input line) {
+    private static Stored stored(Input line) {
+List<String> clients = line.optional("clients", ids -> ids.list(Input::text), List.of());
+List<String> stamps = line.optional("stamps", texts -> texts.list(Input::text), List.of());
+if (!stamps.isEmpty() && stamps.size() != clients.size()) { throw line.field("stamps").bad("expected one for each of the clients"); }
+Map<String, String> byClient = new HashMap<>();
+for (int i = 0; i < stamps.size(); i++) { byClient.put(clients.get(i), stamps.get(i)); }
+return new Stored(clients, byClient, line.field("complete").bool(), line.optional("auditAll", Input::bool, false));
+}
+
+private static List<String> brokers(Input line) {
         return line.optional("brokers", names -> names.list(Input::text), List.of());
     }
 

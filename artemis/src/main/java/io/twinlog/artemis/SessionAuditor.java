@@ -33,7 +33,7 @@ record SessionAuditor(ActiveMQServer server, SessionAudit audit, LocalIds ids, S
         // A connection leaves its session behind, so it is looked for first.
         Predicate<String> isPresent = clientId ->
                 ids.has(clientId) || StoredSession.of(server, clientId).isPresent();
-        long rows = audit.run(lasting, isPresent);
+        long rows = audit.run(lasting, isPresent, stamps::of);
         try {
             stamps.keepOnly(isPresent);
         } catch (Exception journalHasFailed) {

@@ -255,7 +255,7 @@ public final class Connection {
     }
 
     private synchronized Arguments arguments() {
-        return Devices.arguments(tenant, request.address(), connectedAt).add(Sessions.argumentFor(login.claimant()));
+        return Sessions.withAsker(Devices.arguments(tenant, request.address(), connectedAt), login.claimant());
     }
 
     private synchronized void requireWanted() {

@@ -1,5 +1,6 @@
 package io.twinlog.broker;
 
+import io.twinlog.registry.Claimant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLDecoder;
@@ -18,17 +19,20 @@ import org.jspecify.annotations.Nullable;
  * @param stale those that a clean start has marked
  * @param stamped those whose session has a {@link SessionStamp} inside it. One that lacks it there is another, later session
  * @param user whose the sessions are. Null if none counts, or if no broker has said
+ * @param finding the {@linkplain SessionStamp#owner owner} of a session that an audit has found, if that is not {@code user}
  * @param begunAt when a broker was last added to those that count
- * @param endedAt the last clean start that ended a session. A broker of release 0.6 erases it when it writes, as it does the three before
+ * @param cleanStarts those that ended sessions. A broker of release 0.6 erases them when it writes, as it does the four before
  */
 record Holders(
         Set<String> current,
         Set<String> stale,
         Set<String> stamped,
         @Nullable String user,
-        @Nullable Moment begunAt,
-        @Nullable Moment endedAt) {
-    static final Holders NONE = new Holders(Set.of(), Set.of(), Set.of(), null, null, null);
+        @Nullable String finding, @Nullable Moment begunAt, CleanStarts cleanStarts) {
+    static final Holders NONE = new Holders(Set.of(), Set.of(), Set.of(), null, null, null, CleanStarts.NONE);
+
+/** The last clean start that ended a session. */
+@Nullable Moment endedAt() { return cleanStarts.isEmpty() ? null : cleanStarts.each().getLast().began(); }
 
     boolean isEmpty() {
         return current.isEmpty() && stale.isEmpty();
@@ -54,8 +58,7 @@ record Holders(
 
     /** Whether a clean start has ended the session in the store that these brokers share. */
     boolean ends(@Nullable SessionStamp session, Collection<String> store, long presentCluster) {
-        if (session != null && endedAt != null) {
-            return session.began().isBefore(endedAt, presentCluster);
+        if (session != null && !cleanStarts.isEmpty()) { return cleanStarts.end(session, presentCluster);
         }
         return store.stream().anyMatch(broker -> isStaleOn(broker) && (session != null || !isStampedOn(broker)));
     }
@@ -70,45 +73,55 @@ record Holders(
             return this;
         }
         Set<String> unseen = minus(items, stale);
-        return new Holders(plus(current, unseen), stale, minus(stamped, unseen), user, begunAt, endedAt);
-    }
+        return new Holders(plus(current, unseen), stale, minus(stamped, unseen), user, finding, begunAt, cleanStarts); }
 
-    Holders without(String broker) {
+/** With the owner of a session that this broker has. A restore may have left the row with no user, or with another. */
+Holders afterFinding(String broker, String stamp, long presentCluster) {
+return SessionStamp.parse(stamp)
+.filter(session -> user == null || (!session.isOf(user) && session.began().cluster() != presentCluster))
+.filter(session -> !ends(session, List.of(broker), presentCluster))
+.map(session -> new Holders(current, stale, stamped, user, session.owner(), begunAt, cleanStarts))
+.orElse(this);
+}
+
+    Holders without(String broker) { if (!has(broker)) { return this; }
         Set<String> gone = Set.of(item(broker));
         Set<String> rest = minus(current, gone);
         return new Holders(
-                rest, minus(stale, gone), minus(stamped, gone), rest.isEmpty() ? null : user, begunAt, endedAt);
+                rest, minus(stale, gone), minus(stamped, gone), rest.isEmpty() ? null : user, null, begunAt, cleanStarts);
     }
 
     /**
      * After a clean start on one of the brokers that share a store. Those stay listed, since the client may yet leave before their
      * session is discarded.
      */
-    Holders afterCleanStart(Collection<String> store, Moment at, boolean beginsAnother) {
+    Holders afterCleanStart(Collection<String> store, Moment at, boolean beginsAnother, Claimant asker) {
         Set<String> own = items(store);
         Set<String> marked = minus(current, own);
-        if (marked.isEmpty() && (beginsAnother || user == null)) {
-            return this;
-        }
-        return new Holders(minus(current, marked), plus(stale, marked), minus(stamped, own), null, begunAt, at);
+        boolean endsOwn = !beginsAnother && (user != null || finding != null);
+if (marked.isEmpty() && !endsOwn && (stale.isEmpty() || !cleanStarts.fallShortOf(asker))) { return this; }
+// A mark with no time has ended its session, whoever's that is.
+CleanStarts starts = cleanStarts.isEmpty() && !stale.isEmpty() ? CleanStarts.forEverybody(at) : cleanStarts.and(at, asker);
+        return new Holders(minus(current, marked), plus(stale, marked), minus(stamped, own), null, findingBesides(asker), begunAt, starts);
     }
 
     /** As if no clean start since this moment had marked the broker. The other marks stay, and go for their sessions by name. */
     Holders afterOverruling(String broker, String owner, Moment admittedAt) {
-        if (!isStaleOn(broker) || endedAt == null || !admittedAt.isBefore(endedAt, admittedAt.cluster())) {
+        Moment endedAt = endedAt();
+if (!isStaleOn(broker) || endedAt == null || !admittedAt.isBefore(endedAt, admittedAt.cluster())) {
             return this;
         }
         Set<String> own = Set.of(item(broker));
-        return new Holders(plus(current, own), minus(stale, own), stamped, owner, begunAt, null);
+        return new Holders(plus(current, own), minus(stale, own), stamped, owner, finding, begunAt, CleanStarts.NONE);
     }
 
     Holders afterDiscarding(Collection<String> brokers) {
         Set<String> marked = minus(stale, items(brokers));
-        return new Holders(current, marked, minus(stamped, minus(stale, marked)), user, begunAt, endedAt);
+        return new Holders(current, marked, minus(stamped, minus(stale, marked)), user, finding, begunAt, cleanStarts);
     }
 
     /** With a session on this broker, unless that has yet to discard a stale one. */
-    Holders afterKeeping(String broker, String owner, Moment at, boolean hasStampInside) {
+    Holders afterKeeping(String broker, Claimant owner, Moment at, boolean hasStampInside) {
         if (isStaleOn(broker)) {
             return this;
         }
@@ -117,10 +130,11 @@ record Holders(
                 plus(current, own),
                 stale,
                 hasStampInside ? plus(stamped, own) : minus(stamped, own),
-                owner,
-                has(broker) && user != null ? begunAt : at,
-                endedAt);
-    }
+                owner.user(), findingBesides(owner), has(broker) && user != null ? begunAt : at, cleanStarts); }
+
+private @Nullable String findingBesides(Claimant asker) {
+return finding == null || asker.isEntitled() || finding.equals(SessionStamp.ownerFor(asker.user())) ? null : finding;
+}
 
     /** A name may have commas and spaces. */
     private static String item(String broker) {

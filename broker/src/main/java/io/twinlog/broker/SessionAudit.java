@@ -1,5 +1,8 @@
 package io.twinlog.broker;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import java.util.Objects;
 import static io.twinlog.broker.UnlistedSessions.ANY_CLIENT;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.Terms.not;
@@ -22,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BiPredicate;
+
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -52,7 +55,19 @@ public final class SessionAudit {
         long run() throws InterruptedException;
     }
 
-    private final Broker broker;
+    /** Says what a broker has stored. */
+@FunctionalInterface
+public interface Witness {
+/**
+ * The stamp of the ID's session, or empty text if that has none. Null if the broker has neither a session for the ID nor a
+ * connection that has asked for it.
+ *
+ * @param isPlain whether the table knows neither of a stamp inside that session, nor of its end
+ */
+@Nullable String stampOf(String clientId, boolean isPlain);
+}
+
+private final Broker broker;
     private final String table;
     private final Set<String> forgetting = ConcurrentHashMap.newKeySet();
     private boolean lastRunFinished;
@@ -111,18 +126,24 @@ public final class SessionAudit {
      *
      * @param isComplete whether all its sessions are now listed. Until then, a clean start of any ID leaves it a mark on disk
      */
-    public void list(List<String> clientIds, boolean isComplete) {
+    public void list(List<String> clientIds, boolean isComplete) { list(clientIds, isComplete, clientId -> null); }
+
+/** The same, for a broker that keeps stamps. They say whose the sessions are. */
+public void list(List<String> clientIds, boolean isComplete, Function<String, @Nullable String> stampOf) {
+Witness present = witness(clientId -> true, stampOf);
         List<String> keys = clientIds.stream()
                 .filter(clientId -> !clientId.equals(ANY_CLIENT) && Rows.fitsAKey(clientId))
                 .toList();
         if (!isComplete || keys.size() > BATCH_ROWS) {
-            correct(List.of(ANY_CLIENT), clientId -> true);
+            correct(List.of(ANY_CLIENT), (clientId, isPlain) -> "");
         }
-        inBatches(keys, batch -> correct(listIfNew(batch), clientId -> true));
+        inBatches(keys, batch -> correct(listIfNew(batch, present), present));
         if (isComplete) {
-            correct(List.of(ANY_CLIENT), clientId -> false);
-        }
-    }
+            correct(List.of(ANY_CLIENT), (clientId, isPlain) -> null); } }
+
+private static Witness witness(Predicate<String> isPresent, Function<String, @Nullable String> stampOf) {
+return (clientId, isPlain) -> isPresent.test(clientId) ? Objects.requireNonNullElse(stampOf.apply(clientId), "") : null;
+}
 
     /**
      * Reads the whole table, at up to 4,000 rows a second. Call it now and then, once the broker has loaded its sessions.
@@ -132,24 +153,20 @@ public final class SessionAudit {
      * @return the number of rows that needed no change
      */
     public long run(Set<String> lasting, Predicate<String> isPresent) throws InterruptedException {
-        Set<String> unlisted = new HashSet<>(lasting);
+        return run(lasting, isPresent, clientId -> null); }
+
+/** The same, for a broker that keeps stamps. They say whose the sessions are. */
+public long run(Set<String> lasting, Predicate<String> isPresent, Function<String, @Nullable String> stampOf) throws InterruptedException {
+Set<String> unlisted = new HashSet<>(lasting);
         // The scan may take minutes, and clean starts must not pass a broker that has just joined by.
         if (lasting.size() <= BATCH_ROWS) {
-            list(List.copyOf(lasting), true);
+            list(List.copyOf(lasting), true, stampOf);
         } else if (!seemListed(lasting)
                 || (listedIn != 0 && listedIn != broker.db().clusterId())) {
             list(List.of(), false);
         }
         long clusterId = broker.db().clusterId();
-        long rows = forget(
-                (clientId, holders) -> {
-                    if (holders.has(broker.name())) {
-                        unlisted.remove(clientId);
-                    }
-                    return holders.has(broker.name());
-                },
-                isPresent);
-        list(List.copyOf(unlisted), true);
+        long rows = forget(witness(isPresent, stampOf), unlisted::remove); list(List.copyOf(unlisted), true, stampOf);
         listedIn = clusterId;
         return rows;
     }
@@ -171,12 +188,12 @@ public final class SessionAudit {
 
     /** Like {@link #run}, for a broker that cannot list its sessions. It asks only about those that are marked or stamped. */
     public long forgetEnded(Predicate<String> isPresent) throws InterruptedException {
-        return forget(
-                (clientId, holders) -> holders.isStaleOn(broker.name()) || holders.isStampedOn(broker.name()),
-                isPresent);
-    }
+        return check((clientId, isPlain) -> isPlain || isPresent.test(clientId) ? "" : null); }
 
-    private synchronized long forget(BiPredicate<String, Holders> isCandidate, Predicate<String> isPresent)
+/** Like {@link #forgetEnded}, but it asks about every session that the table lists for this broker. */
+public long check(Witness witness) throws InterruptedException { return forget(witness, clientId -> {}); }
+
+    private synchronized long forget(Witness witness, Consumer<String> onListed)
             throws InterruptedException {
         if (lastRunFinished) {
             forgetting.clear();
@@ -185,17 +202,16 @@ public final class SessionAudit {
         long kept = 0;
         for (Scan scan = Scan.of(table).limit(PAGE_ROWS); scan != null; ) {
             Page page = broker.db().reads().scan(scan);
-            List<String> gone = new ArrayList<>();
+            List<String> wrong = new ArrayList<>();
             for (Row row : page.rows()) {
                 String clientId = row.getString("client");
-                if (!clientId.equals(ANY_CLIENT) && isCandidate.test(clientId, holdersIn(row))) {
-                    gone.add(clientId);
-                }
+                Holders listed = holdersIn(row);
+if (!clientId.equals(ANY_CLIENT) && listed.has(broker.name())) { onListed.accept(clientId);
+String stamp = witness.stampOf(clientId, isPlain(listed));
+if (stamp == null || !afterFinding(listed, stamp).equals(listed)) { wrong.add(clientId); } }
             }
-            gone.removeIf(isPresent);
-            forgetting.addAll(gone);
-            correct(gone, isPresent);
-            kept += page.rows().size() - gone.size();
+            forgetting.addAll(wrong);
+correct(wrong, witness); kept += page.rows().size() - wrong.size();
             scan = page.more() ? page.next(scan) : null;
             Thread.sleep(page.more() ? PAUSE_MILLIS : 0);
         }
@@ -204,22 +220,19 @@ public final class SessionAudit {
     }
 
     /** Lists those that have no row, in one call. Returns those whose rows must be corrected. */
-    private List<String> listIfNew(List<String> clientIds) {
+    private List<String> listIfNew(List<String> clientIds, Witness present) {
         Steps steps = new Steps();
         Map<String, RowStep> rows = new HashMap<>();
         for (String clientId : clientIds) {
             RowStep row = steps.get(table, with("client", clientId));
             steps.when(
                     not(row.found()),
-                    () -> steps.put(table, rowOf(clientId, Holders.NONE.with(broker.name())))
+                    () -> steps.put(table, rowOf(clientId, corrected(clientId, Holders.NONE, present)))
                             .quiet());
             rows.put(clientId, row);
         }
         Result result = broker.db().run(steps);
-        rows.values()
-                .removeIf(row -> result.row(row)
-                        .map(this::holdersIn)
-                        .map(listed -> listed.with(broker.name()).equals(listed))
+        rows.entrySet().removeIf(row -> result.row(row.getValue()).map(this::holdersIn).map(listed -> corrected(row.getKey(), listed, present).equals(listed))
                         .orElse(true));
         return List.copyOf(rows.keySet());
     }
@@ -242,21 +255,31 @@ public final class SessionAudit {
         }
     }
 
-    private void correct(List<String> clientIds, Predicate<String> isPresent) {
+    private boolean isPlain(Holders listed) { return !listed.isStaleOn(broker.name()) && !listed.isStampedOn(broker.name()); }
+
+private Holders afterFinding(Holders listed, String stamp) { return listed.afterFinding(broker.name(), stamp, broker.db().clusterId()); }
+
+private Holders corrected(String clientId, Holders listed, Witness witness) {
+String stamp = witness.stampOf(clientId, isPlain(listed));
+if (stamp == null) { return listed.without(broker.name()); }
+boolean isKnown = !stamp.isEmpty() && listed.has(broker.name());
+return afterFinding(isKnown ? listed : listed.with(broker.name()), stamp);
+}
+
+private void correct(List<String> clientIds, Witness witness) {
         inBatches(
                 clientIds,
                 batch -> broker.db().transact(transaction -> {
-                    batch.forEach(clientId -> correct(transaction, clientId, isPresent));
+                    batch.forEach(clientId -> correct(transaction, clientId, witness));
                     return true;
                 }));
     }
 
-    private void correct(Transaction transaction, String clientId, Predicate<String> isPresent) {
-        Holders listed = transaction
+    private void correct(Transaction transaction, String clientId, Witness witness) { Holders listed = transaction
                 .get(table, with("client", clientId))
                 .map(this::holdersIn)
                 .orElse(Holders.NONE);
-        Holders next = isPresent.test(clientId) ? listed.with(broker.name()) : listed.without(broker.name());
+        Holders next = corrected(clientId, listed, witness);
         if (next.equals(listed)) {
             return;
         } else if (next.isEmpty()) {

@@ -1,5 +1,6 @@
 package io.twinlog.broker;
 
+import java.util.Objects;
 import io.twinlog.registry.Claimant;
 import io.twinlog.registry.Registration;
 import java.util.Collection;
@@ -62,8 +63,7 @@ public final class SessionClaim {
     public Verdict judge(@Nullable String stamp, Collection<String> sharing) {
         SessionStamp stored = SessionStamp.parse(stamp).orElse(null);
         boolean isStale = holders.ends(stored, storeOf(sharing), table.clusterId);
-        Claimant asker = owner.standing().claimant();
-        if (!isStale && asker != null && !isOpenTo(asker, stamp)) {
+        if (!isStale && !isOpenTo(asker(), stamp)) {
             throw new Denied(Denied.Reason.ID_IN_USE, Sessions.OF_ANOTHER_USER);
         }
         boolean goesOn = !isStale && !request.cleanStart() && stored != null && stored.isOf(request.user());
@@ -90,10 +90,9 @@ public final class SessionClaim {
             return CompletableFuture.completedFuture(true);
         }
         Holders next =
-                request.cleanStart() ? holders.afterCleanStart(store, admittedAt(), request.keepsSession()) : holders;
-        next = next.afterDiscarding(discarded);
+                afterAnyCleanStart(store).afterDiscarding(discarded);
         if (request.keepsSession()) {
-            next = next.afterKeeping(broker.name(), request.user(), admittedAt(), place == StampPlace.INSIDE);
+            next = next.afterKeeping(broker.name(), asker(), admittedAt(), place == StampPlace.INSIDE);
         }
         boolean mayBeUnlisted = request.keepsSession() && broker.sessionAudit().isForgetting(request.clientId());
         return next.equals(holders) && !mayBeUnlisted
@@ -127,7 +126,13 @@ public final class SessionClaim {
         return Stream.concat(Stream.of(broker.name()), sharing.stream()).toList();
     }
 
-    private Moment admittedAt() {
+    private Holders afterAnyCleanStart(List<String> store) {
+return request.cleanStart() ? holders.afterCleanStart(store, admittedAt(), request.keepsSession(), asker()) : holders;
+}
+
+private Claimant asker() { return Objects.requireNonNull(owner.standing().claimant()); }
+
+private Moment admittedAt() {
         return new Moment(table.clusterId, owner.standing().admittedAt());
     }
 }

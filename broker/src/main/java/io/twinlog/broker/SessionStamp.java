@@ -16,8 +16,9 @@ record SessionStamp(Moment began, String owner) {
 
     static SessionStamp of(Moment began, String user) {
         return new SessionStamp(
-                began, PasswordHash.fingerprint(user.getBytes(UTF_8)).substring(0, OWNER_CHARS));
-    }
+                began, ownerFor(user)); }
+
+static String ownerFor(String user) { return PasswordHash.fingerprint(user.getBytes(UTF_8)).substring(0, OWNER_CHARS); }
 
     static Optional<SessionStamp> parse(@Nullable String text) {
         String[] parts = String.valueOf(text).split(":", -1);

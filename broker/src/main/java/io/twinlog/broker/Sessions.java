@@ -1,5 +1,7 @@
 package io.twinlog.broker;
 
+import static io.twinlog.client.Terms.all;
+import io.twinlog.client.RowStep;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.Terms.any;
@@ -45,14 +47,17 @@ final class Sessions {
             .add("stamped", STRING)
             .add("user", STRING)
             .add("begunAt", STRING)
-            .add("endedAt", STRING);
+            .add("endedAt", STRING).add("finding", STRING);
 
     /** In the order of {@link #valuesOf}. */
     private static final List<String> COLUMNS =
-            List.of("current", "stale", "stamped", "user", "begunAt", "endedAt", "cluster");
+            List.of("current", "stale", "stamped", "user", "finding", "begunAt", "endedAt", "cluster");
 
     /** An admission's argument after those of {@link Devices}: its user, or null if that is entitled to the ID. */
     private static final int UNENTITLED_USER = 3;
+
+/** The next one: its user as a {@link SessionStamp#owner}. */
+private static final int AS_OWNER = 4;
 
     final long clusterId;
     private final String table;
@@ -91,18 +96,18 @@ final class Sessions {
     /** The first steps of each admission. A stored session keeps other users from its ID, as a connection does. */
     static BiConsumer<Steps, Claim> checking(String tables) {
         return (steps, claim) -> {
-            Expression owner = steps.get(definition(tables).name(), with("client", claim.clientId()))
-                    .column("user");
+            RowStep row = steps.get(definition(tables).name(), with("client", claim.clientId()));
+Expression owner = row.column("user");
+Expression found = row.column("finding");
             Expression asker = claim.arg(UNENTITLED_USER);
             Expression nobody = value(Value.NULL);
             steps.when(
-                    not(any(equal(owner, nobody), equal(asker, nobody), equal(owner, asker))),
+                    not(any(all(equal(owner, nobody), equal(found, nobody)), equal(asker, nobody), equal(owner, asker), equal(found, claim.arg(AS_OWNER)))),
                     () -> steps.abort(OF_ANOTHER_USER));
         };
     }
 
-    static Value argumentFor(Claimant asker) {
-        return asker.isEntitled() ? Value.NULL : Value.of(asker.user());
+    static Arguments withAsker(Arguments ofDevice, Claimant asker) { return ofDevice.add(asker.isEntitled() ? Value.NULL : Value.of(asker.user())).add(SessionStamp.ownerFor(asker.user()));
     }
 
     Holders holdersIn(Result admission) {
@@ -122,9 +127,9 @@ final class Sessions {
                         items(row, "current"),
                         isRestored ? Set.of() : stale,
                         items(row, "stamped"),
-                        Rows.text(row, "user"),
+                        Rows.text(row, "user"), Rows.text(row, "finding"),
                         Moment.parse(Rows.text(row, "begunAt")).orElse(null),
-                        Moment.parse(Rows.text(row, "endedAt")).orElse(null))
+                        CleanStarts.parse(Rows.text(row, "endedAt")))
                 .withAll(isRestored ? stale : Set.of());
     }
 
@@ -141,9 +146,9 @@ final class Sessions {
                 Value.of(String.join(",", holders.current())),
                 Value.of(String.join(",", holders.stale())),
                 Value.of(String.join(",", holders.stamped())),
-                Rows.valueOf(holders.user()),
+                Rows.valueOf(holders.user()), Rows.valueOf(holders.finding()),
                 Rows.valueOf(Objects.toString(holders.begunAt(), null)),
-                Rows.valueOf(Objects.toString(holders.endedAt(), null)),
+                Rows.valueOf(holders.cleanStarts().text()),
                 Value.of(clusterId));
     }
 
