@@ -1,11 +1,16 @@
-# A discard that is held up on its way to a shared store reaches the next session
+# A discard that was held up on its way to Redis reached the next session
 
-**Open.** Found by a review of [the fix of late discards](a-discard-spoils-other-sessions-on-redis.md).
+**Found by** a review of [the fix of late discards](a-discard-spoils-other-sessions-on-redis.md).
 
-**How it shows.** An Aedes has checked a stale session's stamp, and is paused or cut off before its next write arrives. The device begins a session on another Aedes of that store, with the same filters. The write then removes those subscriptions. By the source of the store for Redis, a pause one round trip later deletes the new queue.
+**How it showed.** An Aedes had checked a stale session's stamp, and was paused or cut off before its next write arrived. The device began a session on another Aedes of that store, with the same filters. The write then removed those subscriptions, or the new queue.
+Aedes's own clean start had the same gap, and so had a new stamp. A late broadcast of the removal also stopped every broker from queueing messages for the new session.
 
-**Cause.** Aedes's stores have no conditional write, and the one for Redis keeps its connection private. Aedes's own clean start has the same gap.
+**Cause.** Aedes's stores have no conditional write.
 
-**Tried.** Checking the stamp before each step, and removing by name, cut the gap on Redis from five round trips a message to three in all. To close it, the adapter needs a script inside Redis, and so a connection of its own.
+**Fix.** `RedisSessions` writes by scripts that check the stamp, or the queue's first message, inside Redis. The store keeps its connection private, so the adapter watches which one a read goes to. `SubscriptionNews` takes the next session's topics out of a late broadcast.
+The adapter used to know that store by the name of its class, which a subclass or a minifier changes. Where it finds no connection, it now tries what the store does with a queue.
+[Other stores](a-store-without-scripts-takes-a-late-discard.md) still have the gap.
 
-**Test.** "a removal that is held up on its way spares the next session" in `adapters/test/redis.test.js`, which is expected to fail.
+**Cost.** Up to six round trips for a discard, where there were five. Each broker on Redis keeps the filters of the sessions that began while it ran a second time.
+
+**Test.** "… that is held up at any step spares the next session" in `adapters/test/redis.test.js`, whose store has another name.

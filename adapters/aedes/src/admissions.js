@@ -1,7 +1,9 @@
 import { setImmediate as nextPoll } from "node:timers/promises";
 import { Refusal } from "./agent.js";
 import { hasLeft, HeldPackets } from "./held-packets.js";
-import { discardSession, finishDiscard, hasSession, joinStore, RESERVED_ID, setStamp, stampsOf } from "./sessions.js";
+import { SessionWrites } from "./session-writes.js";
+import { hasSession, joinStore, stampsOf } from "./sessions.js";
+import { RESERVED_ID } from "./stored-topics.js";
 import { closeClient, Takeovers } from "./takeovers.js";
 import { unless } from "./unless.js";
 
@@ -30,6 +32,7 @@ export class Admissions {
   #older;
   #timeoutMs;
   #takeovers;
+  #writes;
   /** @type {WeakMap<Client, Arrival>} */
   #arrivals = new WeakMap();
   /** The last admission in progress of each client ID. @type {Map<string, Promise<void>>} */
@@ -53,6 +56,7 @@ export class Admissions {
     this.#agent = agent;
     this.#timeoutMs = timeoutMs;
     this.#takeovers = new Takeovers(broker);
+    this.#writes = new SessionWrites(broker);
   }
 
   /**
@@ -137,10 +141,11 @@ export class Admissions {
       if (client.conn.destroyed) this.#agent.release(connection);
       else client.conn.once("close", () => this.#release(client, connection));
       this.rights.set(client, connection);
-      await this.#settleSession(client, connection, signal);
+      const stamp = await this.#settleSession(client, connection, signal);
       // If its closing ended later, Aedes would take the new client for it, and unregister that.
       await this.#closeDisplaced(client);
       requireWanted(client, signal);
+      if (client.clean) this.#writes.expectCleanStart(client, stamp);
       connection.onRights = () => this.#endForbiddenSubscriptions(/** @type {Subscriber} */ (client), connection);
       this.#owners.set(client.id, { client, user: login.user });
       this.#takeovers.guard(client);
@@ -206,24 +211,27 @@ export class Admissions {
    * @param {Client} client
    * @param {Connection} connection
    * @param {AbortSignal} signal
+   * @returns {Promise<string>} the stamp of the session that it found and left, if any
    */
   async #settleSession(client, connection, signal) {
     const store = this.#broker.persistence;
-    const [stamp] = await unless(signal, stampsOf(store, client.id));
-    if (client.clean && !stamp && !connection.hasSessions) return;
+    const [stamp = ""] = await unless(signal, stampsOf(store, client.id));
+    if (client.clean && !stamp && !connection.hasSessions) return stamp;
     await unless(signal, this.#older.survey());
     const brokers = await unless(signal, joinStore(store, connection.broker));
     const verdict = await this.#agent.request({ op: "judge", connection: connection.id, stamp, brokers });
     if (verdict.stale) {
       await this.#closeDisplaced(client);
-      await discardSession(store, client, stamp, () => requireWanted(client, signal));
+      await this.#writes.discard(client.id, stamp, () => requireWanted(client, signal));
     } else if (!stamp && connection.hasSessions) {
       requireWanted(client, signal);
-      await finishDiscard(store, client.id);
+      await this.#writes.finishDiscard(client.id);
     }
     requireWanted(client, signal);
-    if (verdict.stamp) await setStamp(store, client.id, verdict.stamp);
+    const left = verdict.stale ? "" : stamp;
+    if (verdict.stamp) await this.#writes.restamp(client.id, left, verdict.stamp);
     await this.#agent.request({ op: "record", connection: connection.id, brokers });
+    return left;
   }
 
   /**

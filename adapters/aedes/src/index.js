@@ -1,7 +1,8 @@
 import { Admissions } from "./admissions.js";
 import { Agent } from "./agent.js";
 import { OlderSessions } from "./older-sessions.js";
-import { hideStamps, RESERVED_ID } from "./sessions.js";
+import { hideStamps } from "./sessions.js";
+import { RESERVED_ID } from "./stored-topics.js";
 
 /** @import { Broker } from "./admissions.js" */
 

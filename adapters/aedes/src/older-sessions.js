@@ -1,6 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { backOffMs } from "./link.js";
-import { hasUnlistedSessions, joinStore, noteAllListed, RESERVED_ID, stampsOf } from "./sessions.js";
+import { hasUnlistedSessions, joinStore, noteAllListed, stampsOf } from "./sessions.js";
+import { RESERVED_ID } from "./stored-topics.js";
 
 /**
  * @import { Agent } from "./agent.js"

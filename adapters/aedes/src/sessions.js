@@ -1,24 +1,21 @@
-import { addTopic, removeTopics, topicsOf } from "./stored-topics.js";
+import { addTopic, RESERVED_ID, STAMP, topicsOf } from "./stored-topics.js";
 
 /**
  * What the adapter uses of Aedes's store of sessions.
  * @typedef {{ id: string, withStamp?: boolean }} Owner
  * @typedef {{ messageId?: number }} Packet
  * @typedef {object} Persistence
- * @property {object} [asyncPersistence]
  * @property {(client: Owner, subscriptions: { topic: string, qos: number }[]) => Promise<void>} addSubscriptions
  * @property {(client: Owner) => Promise<{ topic: string }[]>} subscriptionsByClient
  * @property {(client: Owner, filters: string[]) => Promise<void>} removeSubscriptions
  * @property {(client: Owner) => Promise<void>} cleanSubscriptions
  * @property {() => Promise<{ clientsCount: number }>} countOffline
  * @property {(client: Owner) => Promise<void>} [cleanIncoming]
+ * @property {(subscriber: { clientId: string }, packet: Packet) => Promise<void>} outgoingEnqueue
  * @property {(client: Owner) => AsyncIterable<Packet>} outgoingStream
  * @property {(client: Owner, packet: Packet) => Promise<void>} outgoingUpdate
  * @property {(client: Owner, packet: Packet) => Promise<unknown>} outgoingClearMessageId
  */
-
-/** The store has a subscription of this client ID for each broker that keeps sessions in it. */
-export const RESERVED_ID = "$twinlog";
 
 /** @param {string} broker */
 const topicOf = (broker) => `${RESERVED_ID}/${encodeURIComponent(broker)}`;
@@ -49,9 +46,6 @@ export async function joinStore(store, broker) {
   return brokers;
 }
 
-/** A session's stamp is one of its subscriptions, so whatever ends the session removes it. */
-const STAMP = `${RESERVED_ID}/stamp/`;
-
 /** Aedes would take a session that has only its stamp for one that is resumed. @param {Persistence} store */
 export function hideStamps(store) {
   const read = store.subscriptionsByClient.bind(store);
@@ -60,18 +54,11 @@ export function hideStamps(store) {
 }
 
 /** @param {string[]} topics */
-const stampsIn = (topics) =>
+export const stampsIn = (topics) =>
   topics.filter((topic) => topic.startsWith(STAMP)).map((topic) => topic.slice(STAMP.length));
 
 /** @type {(store: Persistence, id: string) => Promise<string[]>} */
 export const stampsOf = async (store, id) => stampsIn(await topicsOf(store, id));
-
-/** @type {(store: Persistence, id: string, stamp: string) => Promise<void>} */
-export async function setStamp(store, id, stamp) {
-  const former = (await stampsOf(store, id)).map((text) => STAMP + text);
-  await addTopic(store, id, STAMP + stamp);
-  await removeTopics(store, id, former);
-}
 
 /** The store has this subscription of the reserved ID once these tables list all its sessions. @param {string} origin */
 const listedIn = (origin) => `${RESERVED_ID}/listed/${encodeURIComponent(origin)}`;
@@ -112,57 +99,4 @@ export async function hasSession(store, owner, isPlain) {
   if (isPlain) return !!store.cleanIncoming && !(await topicsOf(store, RESERVED_ID)).includes(ALL_STAMPED);
   await store.cleanIncoming?.(owner);
   return false;
-}
-
-/**
- * That store deletes a queue with its last subscription. Its messages must not be cleared one by one, since all their subscribers
- * share one copy, one packet identifier and one count.
- * @param {Persistence} store
- */
-const isRedis = (store) => store.asyncPersistence?.constructor.name === "AsyncRedisPersistence";
-
-/**
- * Stops as soon as the client has gone or the stamp has changed, since another broker may then have begun the next session.
- * @param {Persistence} store
- * @param {Owner} client
- * @param {string | undefined} stamp that of the session which was judged
- * @param {() => void} requireWanted
- */
-export async function discardSession(store, client, stamp, requireWanted) {
-  const topicsIfSame = async () => {
-    const topics = await topicsOf(store, client.id);
-    if (stampsIn(topics)[0] !== stamp) throw new Error("another broker has replaced the session");
-    requireWanted();
-    return topics;
-  };
-  const topics = await topicsIfSame();
-  if (isRedis(store)) {
-    await Promise.all([store.cleanIncoming?.(client), removeTopics(store, client.id, [...topics, STAMP])]);
-    return;
-  }
-  await removeTopics(
-    store,
-    client.id,
-    topics.filter((topic) => !topic.startsWith(STAMP)),
-  );
-  await topicsIfSame();
-  await store.cleanIncoming?.(client);
-  // A store clears only the messages that have a packet identifier.
-  for await (const queued of store.outgoingStream(client)) {
-    await topicsIfSame();
-    const packet = { ...queued, messageId: queued.messageId || 1 };
-    await store.outgoingUpdate(client, packet);
-    await store.outgoingClearMessageId(client, packet);
-  }
-  // The stamp goes last, so that what a crash leaves is still known to be stale.
-  await topicsIfSame();
-  await store.cleanSubscriptions(client);
-}
-
-/**
- * Deletes the queue that is left in Redis if a broker stops just after it has removed the subscriptions and the stamp.
- * @type {(store: Persistence, id: string) => Promise<void>}
- */
-export async function finishDiscard(store, id) {
-  if (isRedis(store)) await removeTopics(store, id, [STAMP]);
 }

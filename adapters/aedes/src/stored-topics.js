@@ -3,6 +3,12 @@ import { backOffMs } from "./link.js";
 
 /** @import { Persistence } from "./sessions.js" */
 
+/** The store has a subscription of this client ID for each broker that keeps sessions in it. */
+export const RESERVED_ID = "$twinlog";
+
+/** A session's stamp is one of its subscriptions, so whatever ends the session removes it. */
+export const STAMP = `${RESERVED_ID}/stamp/`;
+
 const FIRST_LOOK_MS = 1000;
 
 /** With the stamp. @type {(store: Persistence, id: string) => Promise<string[]>} */

@@ -1,0 +1,136 @@
+import { randomUUID } from "node:crypto";
+import { RedisSessions } from "./redis-sessions.js";
+import { stampsIn } from "./sessions.js";
+import { addTopic, removeTopics, RESERVED_ID, STAMP, topicsOf } from "./stored-topics.js";
+import { SubscriptionNews } from "./subscription-news.js";
+
+/**
+ * @import { Broker } from "./admissions.js"
+ * @import { Owner, Persistence } from "./sessions.js"
+ */
+
+const replaced = () => new Error("another broker has replaced the session");
+
+/**
+ * Begins and ends the sessions in a broker's store. Each call names the stamp of the session that was judged, or empty text if that
+ * had none. It fails once that has changed, since another broker may then have begun the next session.
+ */
+export class SessionWrites {
+  #store;
+  #redis;
+  /** @type {boolean | undefined} */
+  #dropsQueues;
+  /** The stamp of the session that each client's clean start is to end. @type {WeakMap<Owner, string>} */
+  #cleanStarts = new WeakMap();
+
+  /** @param {Broker} broker */
+  constructor(broker) {
+    const store = (this.#store = broker.persistence);
+    this.#redis = RedisSessions.of(store, () => new SubscriptionNews(broker));
+    if (!this.#redis) return;
+    const clean = store.cleanSubscriptions.bind(store);
+    store.cleanSubscriptions = async (owner, ...rest) => {
+      const judged = this.#cleanStarts.get(owner);
+      if (judged === undefined || !(await this.#redis?.runsScripts())) return clean(owner, ...rest);
+      if ((await this.#topicsIfSame(owner.id, judged)).length > 0) await this.discard(owner.id, judged, () => {});
+    };
+  }
+
+  /**
+   * Aedes's own clean start would end whatever session it finds, however late.
+   * @param {Owner} client
+   * @param {string} judged
+   */
+  expectCleanStart(client, judged) {
+    this.#cleanStarts.set(client, judged);
+  }
+
+  /**
+   * @param {string} id
+   * @param {string} judged
+   * @param {string} stamp
+   */
+  async restamp(id, judged, stamp) {
+    if (this.#redis && (await this.#redis.runsScripts())) {
+      if (await this.#redis.restamp(id, stamp, judged)) return;
+      throw replaced();
+    }
+    const former = (await this.#topicsIfSame(id, judged)).filter((topic) => topic.startsWith(STAMP));
+    await addTopic(this.#store, id, STAMP + stamp);
+    await removeTopics(this.#store, id, former);
+  }
+
+  /**
+   * @param {string} id
+   * @param {string} judged
+   * @param {() => void} requireWanted
+   */
+  async discard(id, judged, requireWanted) {
+    const store = this.#store;
+    const topicsIfSame = () => this.#topicsIfSame(id, judged).finally(requireWanted);
+    if (store.cleanIncoming) {
+      await topicsIfSame();
+      await store.cleanIncoming({ id });
+    }
+    if (this.#redis && (await this.#redis.runsScripts())) return this.#redis.discard(id, judged, topicsIfSame);
+    if (await this.#dropsWholeQueues()) return removeTopics(store, id, [...(await topicsIfSame()), STAMP]);
+    const filters = (await topicsIfSame()).filter((topic) => !topic.startsWith(STAMP));
+    await removeTopics(store, id, filters);
+    // A store clears only the messages that have a packet identifier.
+    for await (const queued of store.outgoingStream({ id })) {
+      await topicsIfSame();
+      const packet = { ...queued, messageId: queued.messageId || 1 };
+      await store.outgoingUpdate({ id }, packet);
+      await store.outgoingClearMessageId({ id }, packet);
+    }
+    // The stamp goes last, so that what a crash leaves is still known to be stale.
+    await topicsIfSame();
+    await store.cleanSubscriptions({ id });
+  }
+
+  /** Deletes the queue that is left if a broker stops just after it has removed the subscriptions and the stamp. @param {string} id */
+  async finishDiscard(id) {
+    if (!(await this.#redis?.runsScripts()) && (await this.#dropsWholeQueues()))
+      await removeTopics(this.#store, id, [STAMP]);
+  }
+
+  async #dropsWholeQueues() {
+    return (this.#dropsQueues ??= await dropsWholeQueues(this.#store));
+  }
+
+  /**
+   * @param {string} id
+   * @param {string} judged
+   */
+  async #topicsIfSame(id, judged) {
+    const topics = await topicsOf(this.#store, id);
+    if ((stampsIn(topics)[0] ?? "") !== judged) throw replaced();
+    return topics;
+  }
+}
+
+/**
+ * Tries whether the store deletes a queue with its last subscription, as that for Redis does. Its messages must not be cleared one
+ * by one, since all their subscribers share one copy, one packet identifier and one count.
+ * @param {Persistence} store
+ */
+async function dropsWholeQueues(store) {
+  const brokerId = randomUUID();
+  const owner = { id: `${RESERVED_ID}/${brokerId}` };
+  const packet = {
+    cmd: "publish",
+    topic: owner.id,
+    payload: Buffer.alloc(0),
+    qos: 1,
+    messageId: 1,
+    brokerId,
+    brokerCounter: 1,
+  };
+  await store.outgoingEnqueue({ clientId: owner.id }, packet);
+  await store.outgoingUpdate(owner, packet);
+  await removeTopics(store, owner.id, [STAMP]);
+  let isDropped = true;
+  for await (const queued of store.outgoingStream(owner)) isDropped &&= !queued;
+  await store.outgoingClearMessageId(owner, packet);
+  return isDropped;
+}
