@@ -81,19 +81,35 @@ describe("In a cluster of Aedes brokers", { timeout: 600_000 }, () => {
     assert.deepEqual(mishaps, []);
   });
 
-  test(
-    "a dead broker's will is dropped if its topic is denied, though its device stays away",
-    { todo: "journal/bugs/a-dead-aedes-leaves-unchecked-wills.md" },
-    async () => {
-      const [east, west] = [await startBroker("east"), await startBroker("west")];
-      await site.connectPatiently(east.port, "gate", { will: { topic: "alarm", payload: Buffer.from("gone") } });
-      const will = { ...(await east.persistence.getWill({ id: "gate" })) };
-      await site.twinlog("permissions deny alarm --publish --all");
-      const passes = await promisify(west.authorizePublish)(null, will).then(
-        () => will.topic === "alarm",
-        () => false,
-      );
-      assert.equal(passes, false);
-    },
-  );
+  test("a dead broker's will is dropped if its topic is denied, though its device stays away", async () => {
+    const [east, west] = [await startBroker("east"), await startBroker("west")];
+    await site.connectPatiently(east.port, "gate", { will: { topic: "alarm", payload: Buffer.from("gone") } });
+    const will = { ...(await east.persistence.getWill({ id: "gate" })) };
+    await site.twinlog("permissions deny alarm --publish --all");
+    const passes = await promisify(west.authorizePublish)(null, will).then(
+      () => will.topic === "alarm",
+      () => false,
+    );
+    assert.equal(passes, false);
+  });
+
+  test("a dead broker's will goes by its own user, whoever has its ID now", async () => {
+    const [east, west] = [await startBroker("east"), await startBroker("west")];
+    await site.twinlog("users add eve", "key");
+    await site.twinlog("permissions deny siren --publish --user ada");
+    await site.connectPatiently(east.port, "door", {
+      username: "eve",
+      will: { topic: "siren", payload: Buffer.from("gone") },
+    });
+    const stored = await east.persistence.getWill({ id: "door" });
+    await site.connectPatiently(west.port, "of-ada");
+    const passes = async (/** @type {unknown} */ client) => {
+      const will = { ...stored };
+      await promisify(west.authorizePublish)(client, will);
+      return will.topic === "siren";
+    };
+    assert.deepEqual([await passes(null), await passes(west.clients["of-ada"])], [true, true]);
+    await site.twinlog("users disable eve");
+    assert.equal(await passes(null), false);
+  });
 });

@@ -1,11 +1,14 @@
-# The wills of a dead Aedes pass by denials and revocations
+# The wills of a dead Aedes passed by denials and revocations
 
-**Open.** Found by an independent test of Aedes.
+**Found by** an independent test of Aedes.
 
-**How it shows.** Two brokers share Redis, and one is killed. The other publishes its devices' wills, though one's topic has been denied and another's user disabled.
+**How it showed.** Two brokers shared Redis, and one was killed. The other published its devices' wills, though one's topic had been denied and another's user disabled.
 
-**Cause.** Such a will comes to `authorizePublish` with no client, and names no user. It was checked only when its device connected.
+**Cause.** Such a will comes to `authorizePublish` with no client, or with the ID's next one, and named no user.
 
-**Tried.** Nothing was built. Deleting the stored will at a change of rights would miss changes after the broker's death. The will must carry something like a ticket, which any agent can judge. Today only the agent that issued a ticket accepts it.
+**Fix.** The stored will has its user and a fingerprint of the hash that let it in. The agent's request `will` gives the rights that are left for those. A will that cannot be judged stays for the next sweep.
+A ticket would have done too, but it stands in for the password, and no restore keeps it.
 
-**Test.** "a dead broker's will is dropped if its topic is denied, though its device stays away" in `adapters/test/aedes-cluster.test.js`, which is expected to fail.
+**Cost.** 75 bytes in each of the agent's lines with a ticket, and a read of the user for each will that is swept up.
+
+**Test.** The last two cases of `adapters/test/aedes-cluster.test.js`.

@@ -12,6 +12,7 @@ import { unless } from "./unless.js";
  * @import { Agent, Connection, Rights } from "./agent.js"
  * @import { OlderSessions } from "./older-sessions.js"
  * @import { Persistence } from "./sessions.js"
+ * @import { Wills } from "./wills.js"
  */
 
 /**
@@ -30,6 +31,7 @@ export class Admissions {
   #broker;
   #agent;
   #older;
+  #wills;
   #timeoutMs;
   #takeovers;
   #writes;
@@ -48,9 +50,11 @@ export class Admissions {
    * @param {Broker} broker
    * @param {Agent} agent
    * @param {OlderSessions} older
+   * @param {Wills} wills
    * @param {number} timeoutMs
    */
-  constructor(broker, agent, older, timeoutMs) {
+  constructor(broker, agent, older, wills, timeoutMs) {
+    this.#wills = wills;
     this.#broker = broker;
     this.#older = older;
     this.#agent = agent;
@@ -147,6 +151,11 @@ export class Admissions {
       requireWanted(client, signal);
       if (client.clean) this.#writes.expectCleanStart(client, stamp);
       connection.onRights = () => this.#endForbiddenSubscriptions(/** @type {Subscriber} */ (client), connection);
+      connection.onLogin = () =>
+        void this.#wills
+          .sign(client, login.user, connection.login)
+          .catch((error) => this.#broker.emit("clientError", client, error));
+      connection.onLogin();
       this.#owners.set(client.id, { client, user: login.user });
       this.#takeovers.guard(client);
       client.conn.once("close", deliver);

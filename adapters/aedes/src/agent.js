@@ -41,12 +41,15 @@ export class Connection {
     this.hasSessions = admission.hasSessions;
     /** @type {string} */
     this.ticket = admission.ticket;
+    /** Stands for the hash that has accepted its password. @type {string} */
+    this.login = admission.login;
     /** @type {Topics} */
     this.publish = admission.rights.publish;
     /** @type {Topics} */
     this.subscribe = admission.rights.subscribe;
     this.close = close;
     this.onRights = () => {};
+    this.onLogin = () => {};
   }
 
   /** @param {Message} news */
@@ -54,7 +57,10 @@ export class Connection {
     this.ticket = news.ticket;
     Object.assign(this, news.rights);
     // Otherwise its user was just revoked, and keeps its stored subscriptions.
-    if ("topics" in news) this.onRights();
+    if (!("topics" in news)) return;
+    this.login = news.login;
+    this.onLogin();
+    this.onRights();
   }
 
   /**

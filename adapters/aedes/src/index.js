@@ -3,6 +3,7 @@ import { Agent } from "./agent.js";
 import { OlderSessions } from "./older-sessions.js";
 import { hideStamps } from "./sessions.js";
 import { RESERVED_ID } from "./stored-topics.js";
+import { Wills } from "./wills.js";
 
 /** @import { Broker } from "./admissions.js" */
 
@@ -10,9 +11,6 @@ const UNAVAILABLE = 3;
 
 /** The CONNACK of MQTT 3.1.1 for each reason of a refusal. @type {Record<string, number>} */
 const RETURN_CODES = { bad_id: 2, id_in_use: 2, bad_user: 4, limit: 5, will: 5 };
-
-/** No client can subscribe to this. */
-const NO_MESSAGE = { topic: `${RESERVED_ID}/denied/will`, payload: Buffer.alloc(0), qos: 0, retain: false };
 
 /** @type {typeof import("./types.js").useTwinlog} */
 export function useTwinlog(broker, options) {
@@ -26,8 +24,10 @@ export function useTwinlog(broker, options) {
   });
   /** @type {OlderSessions} */
   const older = new OlderSessions(/** @type {Broker} */ (broker).persistence, agent, options);
+  const timeoutMs = options.timeoutMs ?? 15_000;
+  const wills = new Wills(/** @type {Broker} */ (broker), agent, timeoutMs);
   /** @type {Admissions} */
-  const admissions = new Admissions(/** @type {Broker} */ (broker), agent, older, options.timeoutMs ?? 15_000);
+  const admissions = new Admissions(/** @type {Broker} */ (broker), agent, older, wills, timeoutMs);
   const { preConnect, authenticate, authorizePublish, authorizeSubscribe, authorizeForward } = broker;
   const { rights } = admissions;
   hideStamps(/** @type {Broker} */ (broker).persistence);
@@ -47,16 +47,14 @@ export function useTwinlog(broker, options) {
       );
     });
 
-  // A will that a dead node of an Aedes cluster has left comes with no client. It was checked when that client connected.
   broker.authorizePublish = (client, packet, done) =>
     authorizePublish.call(broker, client, packet, (error) => {
-      const isAllowed = !client || rights.get(client)?.publish.include(packet.topic);
-      if (error || isAllowed) return done(error);
-      if (!("brokerId" in packet) || packet === /** @type {any} */ (client).will)
-        return done(new Error("the client may not publish to this topic"));
-      // Aedes sweeps up such a will with the ID's next client, and would exit on an error.
-      Object.assign(packet, NO_MESSAGE);
-      done(null);
+      if (error) return done(error);
+      const isAllowed = !client || !!rights.get(client)?.publish.include(packet.topic);
+      // A will that a dead broker has left comes with no client, or with the ID's next one.
+      if ("brokerId" in packet && packet !== /** @type {any} */ (client)?.will)
+        return wills.sweep(/** @type {any} */ (packet), isAllowed, () => done(null));
+      done(isAllowed ? null : new Error("the client may not publish to this topic"));
     });
 
   broker.authorizeSubscribe = (client, asked, done) =>

@@ -12,6 +12,8 @@ import { addTopic, RESERVED_ID, STAMP, topicsOf } from "./stored-topics.js";
  * @property {() => Promise<{ clientsCount: number }>} countOffline
  * @property {(client: Owner) => Promise<void>} [cleanIncoming]
  * @property {(subscriber: { clientId: string }, packet: Packet) => Promise<void>} outgoingEnqueue
+ * @property {(client: Owner, will: object) => Promise<void>} putWill
+ * @property {(client: Owner & { brokerId: string }) => Promise<unknown>} delWill
  * @property {(client: Owner) => AsyncIterable<Packet>} outgoingStream
  * @property {(client: Owner, packet: Packet) => Promise<void>} outgoingUpdate
  * @property {(client: Owner, packet: Packet) => Promise<unknown>} outgoingClearMessageId

@@ -103,7 +103,8 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
                         Stream.concat(Stream.of(broker.name()), others.stream()).toList();
                 ask(connection, reply, held -> recorded(held.confirmDiscarded(all)));
             }
-            case Messages.Hello() -> greet(reply);
+            case Messages.Will(String client, String user, String login) -> link.when(broker.rightsLeftTo(user, login, client), rights -> reply.sendWhenRead(Answers.topics(rights), () -> {}), reply::fail);
+case Messages.Hello() -> greet(reply);
             case Messages.Stored page ->
                 link.when(
                         sessions.list(page),

@@ -48,7 +48,7 @@ final class Answers {
         return out -> {
             Resumption resumption = connection.resumption();
             out.writeStringField("connection", resumption.standing().connection());
-            out.writeStringField("ticket", tickets.issue(resumption));
+            out.writeStringField("ticket", tickets.issue(resumption)); out.writeStringField("login", resumption.hashFingerprint());
             writeList("roles", resumption.roles(), out);
             out.writeStringField("tenant", resumption.tenant());
             topics.writeTo(out);

@@ -51,7 +51,9 @@ final class Messages {
 
     record Resume(String ticket, boolean sharesTopics) implements Call {}
 
-    record Hello() implements Call {}
+    record Will(String client, String user, String login) implements Call {}
+
+record Hello() implements Call {}
 
     record Stored(List<String> clients, Map<String, String> stamps, boolean isComplete, boolean auditsAll) implements Call {}
 
@@ -111,7 +113,8 @@ final class Messages {
                                 .field("connection")
                                 .text(),
                         brokers(line));
-            case "hello" -> {
+            case "will" -> new Will(line.allowOnly(List.of("id", "op", "client", "user", "login")).field("client").text(), line.field("user").text(), line.field("login").text());
+case "hello" -> {
                 line.allowOnly(List.of("id", "op"));
                 yield new Hello();
             }
@@ -125,7 +128,7 @@ final class Messages {
                         line.field("stored").bool(), line.optional("stamp", Input::text, ""));
             default ->
                 throw op.bad(
-                        "expected check, take, withdraw, judge, record, admit, release, resume, discarded, hello, stored or audited, found "
+                        "expected check, take, withdraw, judge, record, admit, release, resume, discarded, will, hello, stored or audited, found "
                                 + Failure.quote(op.text()));
         };
     }

@@ -1,5 +1,6 @@
 package io.twinlog.broker;
 
+import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.passwords.PasswordChecks;
 import io.twinlog.client.Options;
 import io.twinlog.client.Twinlog;
@@ -278,7 +279,19 @@ public final class Broker implements AutoCloseable {
         return outcome;
     }
 
-    /** Who has a client ID. */
+    /**
+ * What a connection that has ended on any broker may do now, as with its will. That is nothing once its password is revoked.
+ *
+ * @param hashFingerprint that of its {@link Resumption}
+ */
+public CompletableFuture<Rights> rightsLeftTo(String user, String hashFingerprint, String clientId) {
+return rules.thenCompose(known -> {
+Login login = logins.begin(new Login(Login.Kind.SAME_HASH, user, hashFingerprint.getBytes(StandardCharsets.UTF_8), null, () -> {}));
+return login.verdict().thenApply(verdict -> login.rightsAs(clientId)).whenComplete((rights, error) -> logins.end(login));
+});
+}
+
+/** Who has a client ID. */
     public CompletableFuture<Optional<Owner>> owner(String clientId) {
         return attachment.thenCompose(open -> open.registry().ownerAsync(clientId));
     }
