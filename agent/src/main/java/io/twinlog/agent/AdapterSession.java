@@ -51,7 +51,8 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
         this.clock = new ReadClock(channel);
         this.devices = new AdapterDevices(link, broker, ticketKey, everyones);
         this.sessions = new StoredSessions(
-                broker.sessionAudit(), (clientId, isPlain) -> link.onThread(() -> link.out.write(Answers.audit(clientId, isPlain))));
+                broker.sessionAudit(),
+                (clientId, isPlain) -> link.onThread(() -> link.out.write(Answers.audit(clientId, isPlain))));
     }
 
     static void serve(Channel channel, Broker broker, TicketKey ticketKey, OpenConnections everyones) {
@@ -103,8 +104,12 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
                         Stream.concat(Stream.of(broker.name()), others.stream()).toList();
                 ask(connection, reply, held -> recorded(held.confirmDiscarded(all)));
             }
-            case Messages.Will(String client, String user, String login) -> link.when(broker.rightsLeftTo(user, login, client), rights -> reply.sendWhenRead(Answers.topics(rights), () -> {}), reply::fail);
-case Messages.Hello() -> greet(reply);
+            case Messages.Will(String client, String user, String login) ->
+                link.when(
+                        broker.rightsLeftTo(user, login, client),
+                        rights -> reply.sendWhenRead(Answers.topics(rights), () -> {}),
+                        reply::fail);
+            case Messages.Hello() -> greet(reply);
             case Messages.Stored page ->
                 link.when(
                         sessions.list(page),

@@ -48,7 +48,8 @@ final class Answers {
         return out -> {
             Resumption resumption = connection.resumption();
             out.writeStringField("connection", resumption.standing().connection());
-            out.writeStringField("ticket", tickets.issue(resumption)); out.writeStringField("login", resumption.hashFingerprint());
+            out.writeStringField("ticket", tickets.issue(resumption));
+            out.writeStringField("login", resumption.hashFingerprint());
             writeList("roles", resumption.roles(), out);
             out.writeStringField("tenant", resumption.tenant());
             topics.writeTo(out);
@@ -94,7 +95,10 @@ final class Answers {
     static Json.Output audit(String clientId, boolean isPlain) {
         return out -> {
             out.writeStringField("event", "audit");
-            out.writeStringField("client", clientId); if (isPlain) { out.writeBooleanField("plain", true); }
+            out.writeStringField("client", clientId);
+            if (isPlain) {
+                out.writeBooleanField("plain", true);
+            }
         };
     }
 

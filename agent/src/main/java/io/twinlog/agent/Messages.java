@@ -1,7 +1,5 @@
 package io.twinlog.agent;
 
-import java.util.HashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,7 +8,9 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.server.json.Input;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Reads an adapter's requests. */
 final class Messages {
@@ -53,9 +53,10 @@ final class Messages {
 
     record Will(String client, String user, String login) implements Call {}
 
-record Hello() implements Call {}
+    record Hello() implements Call {}
 
-    record Stored(List<String> clients, Map<String, String> stamps, boolean isComplete, boolean auditsAll) implements Call {}
+    record Stored(List<String> clients, Map<String, String> stamps, boolean isComplete, boolean auditsAll)
+            implements Call {}
 
     record Audited(String client, boolean isStored, String stamp) implements Call {}
 
@@ -113,19 +114,25 @@ record Hello() implements Call {}
                                 .field("connection")
                                 .text(),
                         brokers(line));
-            case "will" -> new Will(line.allowOnly(List.of("id", "op", "client", "user", "login")).field("client").text(), line.field("user").text(), line.field("login").text());
-case "hello" -> {
+            case "will" ->
+                new Will(
+                        line.allowOnly(List.of("id", "op", "client", "user", "login"))
+                                .field("client")
+                                .text(),
+                        line.field("user").text(),
+                        line.field("login").text());
+            case "hello" -> {
                 line.allowOnly(List.of("id", "op"));
                 yield new Hello();
             }
-            case "stored" ->
-                stored(line.allowOnly(List.of("id", "op", "clients", "stamps", "complete", "auditAll")));
+            case "stored" -> stored(line.allowOnly(List.of("id", "op", "clients", "stamps", "complete", "auditAll")));
             case "audited" ->
                 new Audited(
                         line.allowOnly(List.of("id", "op", "client", "stored", "stamp"))
                                 .field("client")
                                 .text(),
-                        line.field("stored").bool(), line.optional("stamp", Input::text, ""));
+                        line.field("stored").bool(),
+                        line.optional("stamp", Input::text, ""));
             default ->
                 throw op.bad(
                         "expected check, take, withdraw, judge, record, admit, release, resume, discarded, will, hello, stored or audited, found "
@@ -134,15 +141,20 @@ case "hello" -> {
     }
 
     private static Stored stored(Input line) {
-List<String> clients = line.optional("clients", ids -> ids.list(Input::text), List.of());
-List<String> stamps = line.optional("stamps", texts -> texts.list(Input::text), List.of());
-if (!stamps.isEmpty() && stamps.size() != clients.size()) { throw line.field("stamps").bad("expected one for each of the clients"); }
-Map<String, String> byClient = new HashMap<>();
-for (int i = 0; i < stamps.size(); i++) { byClient.put(clients.get(i), stamps.get(i)); }
-return new Stored(clients, byClient, line.field("complete").bool(), line.optional("auditAll", Input::bool, false));
-}
+        List<String> clients = line.optional("clients", ids -> ids.list(Input::text), List.of());
+        List<String> stamps = line.optional("stamps", texts -> texts.list(Input::text), List.of());
+        if (!stamps.isEmpty() && stamps.size() != clients.size()) {
+            throw line.field("stamps").bad("expected one for each of the clients");
+        }
+        Map<String, String> byClient = new HashMap<>();
+        for (int i = 0; i < stamps.size(); i++) {
+            byClient.put(clients.get(i), stamps.get(i));
+        }
+        return new Stored(
+                clients, byClient, line.field("complete").bool(), line.optional("auditAll", Input::bool, false));
+    }
 
-private static List<String> brokers(Input line) {
+    private static List<String> brokers(Input line) {
         return line.optional("brokers", names -> names.list(Input::text), List.of());
     }
 

@@ -1,7 +1,6 @@
 package io.twinlog.agent;
 
 import io.twinlog.broker.SessionAudit;
-
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,8 +21,8 @@ final class StoredSessions implements AutoCloseable {
     /** Whether a page has failed since the last complete list. Belongs to the thread of the listings. */
     private boolean hasGap;
 
-/** An adapter of release 0.6 takes each session that it is asked about for an ended one, and erases what is left of it. */
-private volatile boolean auditsAll;
+    /** An adapter of release 0.6 takes each session that it is asked about for an ended one, and erases what is left of it. */
+    private volatile boolean auditsAll;
 
     /** @param ask asks the adapter whether it has a session for a client ID, and says whether that is a plain one */
     StoredSessions(SessionAudit audit, BiConsumer<String, Boolean> ask) {
@@ -33,7 +32,9 @@ private volatile boolean auditsAll;
     }
 
     /** Pages are listed in their order. It gives whether the list is now complete. */
-    CompletableFuture<Boolean> list(Messages.Stored page) { boolean isLast = page.isComplete(); auditsAll = page.auditsAll();
+    CompletableFuture<Boolean> list(Messages.Stored page) {
+        boolean isLast = page.isComplete();
+        auditsAll = page.auditsAll();
         if (audits.getState() == Thread.State.NEW) {
             audits.start();
         }
@@ -48,18 +49,23 @@ private volatile boolean auditsAll;
                 listings);
     }
 
-    private @Nullable String stampOf(String clientId, boolean isPlain) { if (isPlain && !auditsAll) { return ""; }
-CompletableFuture<Messages.Audited> answer = new CompletableFuture<>();
+    private @Nullable String stampOf(String clientId, boolean isPlain) {
+        if (isPlain && !auditsAll) {
+            return "";
+        }
+        CompletableFuture<Messages.Audited> answer = new CompletableFuture<>();
         questions.put(clientId, answer);
         ask.accept(clientId, isPlain);
         try {
             return answer.get().isStored() ? answer.get().stamp() : null;
         } catch (InterruptedException | ExecutionException socketHasClosed) {
-            Thread.currentThread().interrupt(); return "";
+            Thread.currentThread().interrupt();
+            return "";
         }
     }
 
-    void onAnswer(Messages.Audited audited) { CompletableFuture<Messages.Audited> answer = questions.remove(audited.client());
+    void onAnswer(Messages.Audited audited) {
+        CompletableFuture<Messages.Audited> answer = questions.remove(audited.client());
         if (answer != null) {
             answer.complete(audited);
         }

@@ -1,7 +1,7 @@
 package io.twinlog.broker;
 
-import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.passwords.PasswordChecks;
+import io.twinlog.broker.policy.Rights;
 import io.twinlog.client.Options;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
@@ -280,18 +280,21 @@ public final class Broker implements AutoCloseable {
     }
 
     /**
- * What a connection that has ended on any broker may do now, as with its will. That is nothing once its password is revoked.
- *
- * @param hashFingerprint that of its {@link Resumption}
- */
-public CompletableFuture<Rights> rightsLeftTo(String user, String hashFingerprint, String clientId) {
-return rules.thenCompose(known -> {
-Login login = logins.begin(new Login(Login.Kind.SAME_HASH, user, hashFingerprint.getBytes(StandardCharsets.UTF_8), null, () -> {}));
-return login.verdict().thenApply(verdict -> login.rightsAs(clientId)).whenComplete((rights, error) -> logins.end(login));
-});
-}
+     * What a connection that has ended on any broker may do now, as with its will. That is nothing once its password is revoked.
+     *
+     * @param hashFingerprint that of its {@link Resumption}
+     */
+    public CompletableFuture<Rights> rightsLeftTo(String user, String hashFingerprint, String clientId) {
+        return rules.thenCompose(known -> {
+            Login login = logins.begin(new Login(
+                    Login.Kind.SAME_HASH, user, hashFingerprint.getBytes(StandardCharsets.UTF_8), null, () -> {}));
+            return login.verdict()
+                    .thenApply(verdict -> login.rightsAs(clientId))
+                    .whenComplete((rights, error) -> logins.end(login));
+        });
+    }
 
-/** Who has a client ID. */
+    /** Who has a client ID. */
     public CompletableFuture<Optional<Owner>> owner(String clientId) {
         return attachment.thenCompose(open -> open.registry().ownerAsync(clientId));
     }

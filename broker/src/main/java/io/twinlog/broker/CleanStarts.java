@@ -34,6 +34,10 @@ record CleanStarts(List<SessionStamp> each) {
         return each.isEmpty();
     }
 
+    SessionStamp last() {
+        return each.get(each.size() - 1);
+    }
+
     boolean end(SessionStamp session, long presentCluster) {
         return each.stream()
                 .filter(start ->
@@ -44,8 +48,8 @@ record CleanStarts(List<SessionStamp> each) {
     /** Whether the last one has spared sessions that one by this user would end. */
     boolean fallShortOf(Claimant asker) {
         return !isEmpty()
-                && !each.getLast().owner().equals(EVERYBODY)
-                && (asker.isEntitled() || !each.getLast().isOf(asker.user()));
+                && !last().owner().equals(EVERYBODY)
+                && (asker.isEntitled() || !last().isOf(asker.user()));
     }
 
     CleanStarts and(Moment at, Claimant asker) {
@@ -56,8 +60,8 @@ record CleanStarts(List<SessionStamp> each) {
         next.removeIf(start -> start.isOf(asker.user()));
         next.add(SessionStamp.of(at, asker.user()));
         if (next.size() > MOST_USERS + 1) {
-            next.removeFirst();
-            next.set(0, new SessionStamp(next.getFirst().began(), EVERYBODY));
+            next.remove(0);
+            next.set(0, new SessionStamp(next.get(0).began(), EVERYBODY));
         }
         return new CleanStarts(next);
     }

@@ -1,8 +1,8 @@
 package io.twinlog.broker;
 
-import io.twinlog.registry.Claimant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinlog.registry.Claimant;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.Collection;
@@ -28,11 +28,16 @@ record Holders(
         Set<String> stale,
         Set<String> stamped,
         @Nullable String user,
-        @Nullable String finding, @Nullable Moment begunAt, CleanStarts cleanStarts) {
+        @Nullable String finding,
+        @Nullable Moment begunAt,
+        CleanStarts cleanStarts) {
     static final Holders NONE = new Holders(Set.of(), Set.of(), Set.of(), null, null, null, CleanStarts.NONE);
 
-/** The last clean start that ended a session. */
-@Nullable Moment endedAt() { return cleanStarts.isEmpty() ? null : cleanStarts.each().getLast().began(); }
+    /** The last clean start that ended a session. */
+    @Nullable
+    Moment endedAt() {
+        return cleanStarts.isEmpty() ? null : cleanStarts.last().began();
+    }
 
     boolean isEmpty() {
         return current.isEmpty() && stale.isEmpty();
@@ -58,7 +63,8 @@ record Holders(
 
     /** Whether a clean start has ended the session in the store that these brokers share. */
     boolean ends(@Nullable SessionStamp session, Collection<String> store, long presentCluster) {
-        if (session != null && !cleanStarts.isEmpty()) { return cleanStarts.end(session, presentCluster);
+        if (session != null && !cleanStarts.isEmpty()) {
+            return cleanStarts.end(session, presentCluster);
         }
         return store.stream().anyMatch(broker -> isStaleOn(broker) && (session != null || !isStampedOn(broker)));
     }
@@ -73,22 +79,33 @@ record Holders(
             return this;
         }
         Set<String> unseen = minus(items, stale);
-        return new Holders(plus(current, unseen), stale, minus(stamped, unseen), user, finding, begunAt, cleanStarts); }
+        return new Holders(plus(current, unseen), stale, minus(stamped, unseen), user, finding, begunAt, cleanStarts);
+    }
 
-/** With the owner of a session that this broker has. A restore may have left the row with no user, or with another. */
-Holders afterFinding(String broker, String stamp, long presentCluster) {
-return SessionStamp.parse(stamp)
-.filter(session -> user == null || (!session.isOf(user) && session.began().cluster() != presentCluster))
-.filter(session -> !ends(session, List.of(broker), presentCluster))
-.map(session -> new Holders(current, stale, stamped, user, session.owner(), begunAt, cleanStarts))
-.orElse(this);
-}
+    /** With the owner of a session that this broker has. A restore may have left the row with no user, or with another. */
+    Holders afterFinding(String broker, String stamp, long presentCluster) {
+        return SessionStamp.parse(stamp)
+                .filter(session ->
+                        user == null || (!session.isOf(user) && session.began().cluster() != presentCluster))
+                .filter(session -> !ends(session, List.of(broker), presentCluster))
+                .map(session -> new Holders(current, stale, stamped, user, session.owner(), begunAt, cleanStarts))
+                .orElse(this);
+    }
 
-    Holders without(String broker) { if (!has(broker)) { return this; }
+    Holders without(String broker) {
+        if (!has(broker)) {
+            return this;
+        }
         Set<String> gone = Set.of(item(broker));
         Set<String> rest = minus(current, gone);
         return new Holders(
-                rest, minus(stale, gone), minus(stamped, gone), rest.isEmpty() ? null : user, null, begunAt, cleanStarts);
+                rest,
+                minus(stale, gone),
+                minus(stamped, gone),
+                rest.isEmpty() ? null : user,
+                null,
+                begunAt,
+                cleanStarts);
     }
 
     /**
@@ -99,16 +116,26 @@ return SessionStamp.parse(stamp)
         Set<String> own = items(store);
         Set<String> marked = minus(current, own);
         boolean endsOwn = !beginsAnother && (user != null || finding != null);
-if (marked.isEmpty() && !endsOwn && (stale.isEmpty() || !cleanStarts.fallShortOf(asker))) { return this; }
-// A mark with no time has ended its session, whoever's that is.
-CleanStarts starts = cleanStarts.isEmpty() && !stale.isEmpty() ? CleanStarts.forEverybody(at) : cleanStarts.and(at, asker);
-        return new Holders(minus(current, marked), plus(stale, marked), minus(stamped, own), null, findingBesides(asker), begunAt, starts);
+        if (marked.isEmpty() && !endsOwn && (stale.isEmpty() || !cleanStarts.fallShortOf(asker))) {
+            return this;
+        }
+        // A mark with no time has ended its session, whoever's that is.
+        CleanStarts starts =
+                cleanStarts.isEmpty() && !stale.isEmpty() ? CleanStarts.forEverybody(at) : cleanStarts.and(at, asker);
+        return new Holders(
+                minus(current, marked),
+                plus(stale, marked),
+                minus(stamped, own),
+                null,
+                findingBesides(asker),
+                begunAt,
+                starts);
     }
 
     /** As if no clean start since this moment had marked the broker. The other marks stay, and go for their sessions by name. */
     Holders afterOverruling(String broker, String owner, Moment admittedAt) {
         Moment endedAt = endedAt();
-if (!isStaleOn(broker) || endedAt == null || !admittedAt.isBefore(endedAt, admittedAt.cluster())) {
+        if (!isStaleOn(broker) || endedAt == null || !admittedAt.isBefore(endedAt, admittedAt.cluster())) {
             return this;
         }
         Set<String> own = Set.of(item(broker));
@@ -130,11 +157,17 @@ if (!isStaleOn(broker) || endedAt == null || !admittedAt.isBefore(endedAt, admit
                 plus(current, own),
                 stale,
                 hasStampInside ? plus(stamped, own) : minus(stamped, own),
-                owner.user(), findingBesides(owner), has(broker) && user != null ? begunAt : at, cleanStarts); }
+                owner.user(),
+                findingBesides(owner),
+                has(broker) && user != null ? begunAt : at,
+                cleanStarts);
+    }
 
-private @Nullable String findingBesides(Claimant asker) {
-return finding == null || asker.isEntitled() || finding.equals(SessionStamp.ownerFor(asker.user())) ? null : finding;
-}
+    private @Nullable String findingBesides(Claimant asker) {
+        return finding == null || asker.isEntitled() || finding.equals(SessionStamp.ownerFor(asker.user()))
+                ? null
+                : finding;
+    }
 
     /** A name may have commas and spaces. */
     private static String item(String broker) {

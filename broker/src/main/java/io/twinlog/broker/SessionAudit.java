@@ -1,8 +1,5 @@
 package io.twinlog.broker;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
-import java.util.Objects;
 import static io.twinlog.broker.UnlistedSessions.ANY_CLIENT;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.Terms.not;
@@ -20,15 +17,17 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
-
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -56,18 +55,19 @@ public final class SessionAudit {
     }
 
     /** Says what a broker has stored. */
-@FunctionalInterface
-public interface Witness {
-/**
- * The stamp of the ID's session, or empty text if that has none. Null if the broker has neither a session for the ID nor a
- * connection that has asked for it.
- *
- * @param isPlain whether the table knows neither of a stamp inside that session, nor of its end
- */
-@Nullable String stampOf(String clientId, boolean isPlain);
-}
+    @FunctionalInterface
+    public interface Witness {
+        /**
+         * The stamp of the ID's session, or empty text if that has none. Null if the broker has neither a session for the ID nor a
+         * connection that has asked for it.
+         *
+         * @param isPlain whether the table knows neither of a stamp inside that session, nor of its end
+         */
+        @Nullable
+        String stampOf(String clientId, boolean isPlain);
+    }
 
-private final Broker broker;
+    private final Broker broker;
     private final String table;
     private final Set<String> forgetting = ConcurrentHashMap.newKeySet();
     private boolean lastRunFinished;
@@ -126,11 +126,13 @@ private final Broker broker;
      *
      * @param isComplete whether all its sessions are now listed. Until then, a clean start of any ID leaves it a mark on disk
      */
-    public void list(List<String> clientIds, boolean isComplete) { list(clientIds, isComplete, clientId -> null); }
+    public void list(List<String> clientIds, boolean isComplete) {
+        list(clientIds, isComplete, clientId -> null);
+    }
 
-/** The same, for a broker that keeps stamps. They say whose the sessions are. */
-public void list(List<String> clientIds, boolean isComplete, Function<String, @Nullable String> stampOf) {
-Witness present = witness(clientId -> true, stampOf);
+    /** The same, for a broker that keeps stamps. They say whose the sessions are. */
+    public void list(List<String> clientIds, boolean isComplete, Function<String, @Nullable String> stampOf) {
+        Witness present = witness(clientId -> true, stampOf);
         List<String> keys = clientIds.stream()
                 .filter(clientId -> !clientId.equals(ANY_CLIENT) && Rows.fitsAKey(clientId))
                 .toList();
@@ -139,11 +141,14 @@ Witness present = witness(clientId -> true, stampOf);
         }
         inBatches(keys, batch -> correct(listIfNew(batch, present), present));
         if (isComplete) {
-            correct(List.of(ANY_CLIENT), (clientId, isPlain) -> null); } }
+            correct(List.of(ANY_CLIENT), (clientId, isPlain) -> null);
+        }
+    }
 
-private static Witness witness(Predicate<String> isPresent, Function<String, @Nullable String> stampOf) {
-return (clientId, isPlain) -> isPresent.test(clientId) ? Objects.requireNonNullElse(stampOf.apply(clientId), "") : null;
-}
+    private static Witness witness(Predicate<String> isPresent, Function<String, @Nullable String> stampOf) {
+        return (clientId, isPlain) ->
+                isPresent.test(clientId) ? Objects.requireNonNullElse(stampOf.apply(clientId), "") : null;
+    }
 
     /**
      * Reads the whole table, at up to 4,000 rows a second. Call it now and then, once the broker has loaded its sessions.
@@ -153,11 +158,13 @@ return (clientId, isPlain) -> isPresent.test(clientId) ? Objects.requireNonNullE
      * @return the number of rows that needed no change
      */
     public long run(Set<String> lasting, Predicate<String> isPresent) throws InterruptedException {
-        return run(lasting, isPresent, clientId -> null); }
+        return run(lasting, isPresent, clientId -> null);
+    }
 
-/** The same, for a broker that keeps stamps. They say whose the sessions are. */
-public long run(Set<String> lasting, Predicate<String> isPresent, Function<String, @Nullable String> stampOf) throws InterruptedException {
-Set<String> unlisted = new HashSet<>(lasting);
+    /** The same, for a broker that keeps stamps. They say whose the sessions are. */
+    public long run(Set<String> lasting, Predicate<String> isPresent, Function<String, @Nullable String> stampOf)
+            throws InterruptedException {
+        Set<String> unlisted = new HashSet<>(lasting);
         // The scan may take minutes, and clean starts must not pass a broker that has just joined by.
         if (lasting.size() <= BATCH_ROWS) {
             list(List.copyOf(lasting), true, stampOf);
@@ -166,7 +173,8 @@ Set<String> unlisted = new HashSet<>(lasting);
             list(List.of(), false);
         }
         long clusterId = broker.db().clusterId();
-        long rows = forget(witness(isPresent, stampOf), unlisted::remove); list(List.copyOf(unlisted), true, stampOf);
+        long rows = forget(witness(isPresent, stampOf), unlisted::remove);
+        list(List.copyOf(unlisted), true, stampOf);
         listedIn = clusterId;
         return rows;
     }
@@ -188,13 +196,15 @@ Set<String> unlisted = new HashSet<>(lasting);
 
     /** Like {@link #run}, for a broker that cannot list its sessions. It asks only about those that are marked or stamped. */
     public long forgetEnded(Predicate<String> isPresent) throws InterruptedException {
-        return check((clientId, isPlain) -> isPlain || isPresent.test(clientId) ? "" : null); }
+        return check((clientId, isPlain) -> isPlain || isPresent.test(clientId) ? "" : null);
+    }
 
-/** Like {@link #forgetEnded}, but it asks about every session that the table lists for this broker. */
-public long check(Witness witness) throws InterruptedException { return forget(witness, clientId -> {}); }
+    /** Like {@link #forgetEnded}, but it asks about every session that the table lists for this broker. */
+    public long check(Witness witness) throws InterruptedException {
+        return forget(witness, clientId -> {});
+    }
 
-    private synchronized long forget(Witness witness, Consumer<String> onListed)
-            throws InterruptedException {
+    private synchronized long forget(Witness witness, Consumer<String> onListed) throws InterruptedException {
         if (lastRunFinished) {
             forgetting.clear();
         }
@@ -206,12 +216,17 @@ public long check(Witness witness) throws InterruptedException { return forget(w
             for (Row row : page.rows()) {
                 String clientId = row.getString("client");
                 Holders listed = holdersIn(row);
-if (!clientId.equals(ANY_CLIENT) && listed.has(broker.name())) { onListed.accept(clientId);
-String stamp = witness.stampOf(clientId, isPlain(listed));
-if (stamp == null || !afterFinding(listed, stamp).equals(listed)) { wrong.add(clientId); } }
+                if (!clientId.equals(ANY_CLIENT) && listed.has(broker.name())) {
+                    onListed.accept(clientId);
+                    String stamp = witness.stampOf(clientId, isPlain(listed));
+                    if (stamp == null || !afterFinding(listed, stamp).equals(listed)) {
+                        wrong.add(clientId);
+                    }
+                }
             }
             forgetting.addAll(wrong);
-correct(wrong, witness); kept += page.rows().size() - wrong.size();
+            correct(wrong, witness);
+            kept += page.rows().size() - wrong.size();
             scan = page.more() ? page.next(scan) : null;
             Thread.sleep(page.more() ? PAUSE_MILLIS : 0);
         }
@@ -232,7 +247,10 @@ correct(wrong, witness); kept += page.rows().size() - wrong.size();
             rows.put(clientId, row);
         }
         Result result = broker.db().run(steps);
-        rows.entrySet().removeIf(row -> result.row(row.getValue()).map(this::holdersIn).map(listed -> corrected(row.getKey(), listed, present).equals(listed))
+        rows.entrySet()
+                .removeIf(row -> result.row(row.getValue())
+                        .map(this::holdersIn)
+                        .map(listed -> corrected(row.getKey(), listed, present).equals(listed))
                         .orElse(true));
         return List.copyOf(rows.keySet());
     }
@@ -255,18 +273,24 @@ correct(wrong, witness); kept += page.rows().size() - wrong.size();
         }
     }
 
-    private boolean isPlain(Holders listed) { return !listed.isStaleOn(broker.name()) && !listed.isStampedOn(broker.name()); }
+    private boolean isPlain(Holders listed) {
+        return !listed.isStaleOn(broker.name()) && !listed.isStampedOn(broker.name());
+    }
 
-private Holders afterFinding(Holders listed, String stamp) { return listed.afterFinding(broker.name(), stamp, broker.db().clusterId()); }
+    private Holders afterFinding(Holders listed, String stamp) {
+        return listed.afterFinding(broker.name(), stamp, broker.db().clusterId());
+    }
 
-private Holders corrected(String clientId, Holders listed, Witness witness) {
-String stamp = witness.stampOf(clientId, isPlain(listed));
-if (stamp == null) { return listed.without(broker.name()); }
-boolean isKnown = !stamp.isEmpty() && listed.has(broker.name());
-return afterFinding(isKnown ? listed : listed.with(broker.name()), stamp);
-}
+    private Holders corrected(String clientId, Holders listed, Witness witness) {
+        String stamp = witness.stampOf(clientId, isPlain(listed));
+        if (stamp == null) {
+            return listed.without(broker.name());
+        }
+        boolean isKnown = !stamp.isEmpty() && listed.has(broker.name());
+        return afterFinding(isKnown ? listed : listed.with(broker.name()), stamp);
+    }
 
-private void correct(List<String> clientIds, Witness witness) {
+    private void correct(List<String> clientIds, Witness witness) {
         inBatches(
                 clientIds,
                 batch -> broker.db().transact(transaction -> {
@@ -275,7 +299,8 @@ private void correct(List<String> clientIds, Witness witness) {
                 }));
     }
 
-    private void correct(Transaction transaction, String clientId, Witness witness) { Holders listed = transaction
+    private void correct(Transaction transaction, String clientId, Witness witness) {
+        Holders listed = transaction
                 .get(table, with("client", clientId))
                 .map(this::holdersIn)
                 .orElse(Holders.NONE);

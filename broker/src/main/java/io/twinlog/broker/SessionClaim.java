@@ -1,10 +1,10 @@
 package io.twinlog.broker;
 
-import java.util.Objects;
 import io.twinlog.registry.Claimant;
 import io.twinlog.registry.Registration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -89,8 +89,7 @@ public final class SessionClaim {
         if (holders.isEmpty() && !request.keepsSession()) {
             return CompletableFuture.completedFuture(true);
         }
-        Holders next =
-                afterAnyCleanStart(store).afterDiscarding(discarded);
+        Holders next = afterAnyCleanStart(store).afterDiscarding(discarded);
         if (request.keepsSession()) {
             next = next.afterKeeping(broker.name(), asker(), admittedAt(), place == StampPlace.INSIDE);
         }
@@ -102,9 +101,7 @@ public final class SessionClaim {
 
     /** A text that is the same for all the sessions since the last clean start that ended one, which may be this request. */
     public Optional<String> lastCleanStart() {
-        Holders next = request.cleanStart()
-                ? holders.afterCleanStart(List.of(broker.name()), admittedAt(), request.keepsSession())
-                : holders;
+        Holders next = afterAnyCleanStart(List.of(broker.name()));
         return Optional.ofNullable(next.endedAt()).map(Moment::toString);
     }
 
@@ -127,12 +124,16 @@ public final class SessionClaim {
     }
 
     private Holders afterAnyCleanStart(List<String> store) {
-return request.cleanStart() ? holders.afterCleanStart(store, admittedAt(), request.keepsSession(), asker()) : holders;
-}
+        return request.cleanStart()
+                ? holders.afterCleanStart(store, admittedAt(), request.keepsSession(), asker())
+                : holders;
+    }
 
-private Claimant asker() { return Objects.requireNonNull(owner.standing().claimant()); }
+    private Claimant asker() {
+        return Objects.requireNonNull(owner.standing().claimant());
+    }
 
-private Moment admittedAt() {
+    private Moment admittedAt() {
         return new Moment(table.clusterId, owner.standing().admittedAt());
     }
 }

@@ -15,10 +15,12 @@ record SessionStamp(Moment began, String owner) {
     private static final int OWNER_CHARS = 32;
 
     static SessionStamp of(Moment began, String user) {
-        return new SessionStamp(
-                began, ownerFor(user)); }
+        return new SessionStamp(began, ownerFor(user));
+    }
 
-static String ownerFor(String user) { return PasswordHash.fingerprint(user.getBytes(UTF_8)).substring(0, OWNER_CHARS); }
+    static String ownerFor(String user) {
+        return PasswordHash.fingerprint(user.getBytes(UTF_8)).substring(0, OWNER_CHARS);
+    }
 
     static Optional<SessionStamp> parse(@Nullable String text) {
         String[] parts = String.valueOf(text).split(":", -1);

@@ -1,9 +1,8 @@
 package io.twinlog.broker;
 
-import static io.twinlog.client.Terms.all;
-import io.twinlog.client.RowStep;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.client.Terms.all;
 import static io.twinlog.client.Terms.any;
 import static io.twinlog.client.Terms.equal;
 import static io.twinlog.client.Terms.not;
@@ -15,6 +14,7 @@ import io.twinlog.client.Arguments;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Result;
 import io.twinlog.client.Row;
+import io.twinlog.client.RowStep;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.StepResult;
@@ -47,7 +47,8 @@ final class Sessions {
             .add("stamped", STRING)
             .add("user", STRING)
             .add("begunAt", STRING)
-            .add("endedAt", STRING).add("finding", STRING);
+            .add("endedAt", STRING)
+            .add("finding", STRING);
 
     /** In the order of {@link #valuesOf}. */
     private static final List<String> COLUMNS =
@@ -56,8 +57,8 @@ final class Sessions {
     /** An admission's argument after those of {@link Devices}: its user, or null if that is entitled to the ID. */
     private static final int UNENTITLED_USER = 3;
 
-/** The next one: its user as a {@link SessionStamp#owner}. */
-private static final int AS_OWNER = 4;
+    /** The next one: its user as a {@link SessionStamp#owner}. */
+    private static final int AS_OWNER = 4;
 
     final long clusterId;
     private final String table;
@@ -97,17 +98,23 @@ private static final int AS_OWNER = 4;
     static BiConsumer<Steps, Claim> checking(String tables) {
         return (steps, claim) -> {
             RowStep row = steps.get(definition(tables).name(), with("client", claim.clientId()));
-Expression owner = row.column("user");
-Expression found = row.column("finding");
+            Expression owner = row.column("user");
+            Expression found = row.column("finding");
             Expression asker = claim.arg(UNENTITLED_USER);
             Expression nobody = value(Value.NULL);
             steps.when(
-                    not(any(all(equal(owner, nobody), equal(found, nobody)), equal(asker, nobody), equal(owner, asker), equal(found, claim.arg(AS_OWNER)))),
+                    not(any(
+                            all(equal(owner, nobody), equal(found, nobody)),
+                            equal(asker, nobody),
+                            equal(owner, asker),
+                            equal(found, claim.arg(AS_OWNER)))),
                     () -> steps.abort(OF_ANOTHER_USER));
         };
     }
 
-    static Arguments withAsker(Arguments ofDevice, Claimant asker) { return ofDevice.add(asker.isEntitled() ? Value.NULL : Value.of(asker.user())).add(SessionStamp.ownerFor(asker.user()));
+    static Arguments withAsker(Arguments ofDevice, Claimant asker) {
+        return ofDevice.add(asker.isEntitled() ? Value.NULL : Value.of(asker.user()))
+                .add(SessionStamp.ownerFor(asker.user()));
     }
 
     Holders holdersIn(Result admission) {
@@ -127,7 +134,8 @@ Expression found = row.column("finding");
                         items(row, "current"),
                         isRestored ? Set.of() : stale,
                         items(row, "stamped"),
-                        Rows.text(row, "user"), Rows.text(row, "finding"),
+                        Rows.text(row, "user"),
+                        Rows.text(row, "finding"),
                         Moment.parse(Rows.text(row, "begunAt")).orElse(null),
                         CleanStarts.parse(Rows.text(row, "endedAt")))
                 .withAll(isRestored ? stale : Set.of());
@@ -146,7 +154,8 @@ Expression found = row.column("finding");
                 Value.of(String.join(",", holders.current())),
                 Value.of(String.join(",", holders.stale())),
                 Value.of(String.join(",", holders.stamped())),
-                Rows.valueOf(holders.user()), Rows.valueOf(holders.finding()),
+                Rows.valueOf(holders.user()),
+                Rows.valueOf(holders.finding()),
                 Rows.valueOf(Objects.toString(holders.begunAt(), null)),
                 Rows.valueOf(holders.cleanStarts().text()),
                 Value.of(clusterId));
