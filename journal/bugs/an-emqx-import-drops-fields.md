@@ -7,8 +7,7 @@
 **Cause.** `EmqxUsers` looked only for exact names, and had a reader of CSV for commas alone.
 
 **Fix.** Names and flags may have any case. An unknown field, an unclear flag, or a plain password with a salt makes the entry bad. The delimiter is found as `import` finds it.
-A salted hash is also stored as PBKDF2 of 4,096 rounds. Other rounds still need `--hash`.
 
-**Cost.** A wrong password for such a user costs those rounds. A file with columns of its own must lose them first.
+**Cost.** A file with columns of its own must lose them first.
 
-**Test.** In `UserFilesTest`: `emqxsCsvReadsAlikeHoweverASpreadsheetSavesIt`, `anEmqxEntryThatWouldLoseAFieldIsBad` and `emqxsUsualPbkdf2NeedsNoSetting`.
+**Test.** In `UserFilesTest`: `emqxsCsvReadsAlikeHoweverASpreadsheetSavesIt` and `anEmqxEntryThatWouldLoseAFieldIsBad`.
