@@ -111,6 +111,27 @@ for (const runsScripts of [true, false])
       assert.deepEqual([await joinStore(store, "east"), await stampsOf(store, "unheard")], [["east"], ["new"]]);
     });
 
+    test("a stamp that the store has lost comes back with the next subscription, but not into another session", async () => {
+      await begin("succeeded", "new");
+      for (const client of [{ id: "forgotten" }, { id: "succeeded" }]) {
+        writes.keepStamped(client, "old");
+        await store.addSubscriptions(client, [{ topic: "news", qos: 2 }]);
+      }
+      assert.deepEqual([await stampsOf(store, "forgotten"), await stampsOf(store, "succeeded")], [["old"], ["new"]]);
+    });
+
+    test("an unreleased message of QoS 2 counts only in its own session", async () => {
+      const [first, resumed, next, clean] = ["old", "old", "new", ""].map((stamp) => {
+        const client = { id: "sender" };
+        if (stamp) writes.keepStamped(client, stamp);
+        return client;
+      });
+      const packet = { cmd: "publish", topic: "log", payload: Buffer.from("same"), qos: 2, messageId: 1 };
+      await store.incomingStorePacket(first, packet);
+      assert.equal((await store.incomingGetPacket(resumed, packet)).topic, "log");
+      for (const client of [next, clean]) await assert.rejects(store.incomingGetPacket(client, packet));
+    });
+
     const todo = !runsScripts && "journal/bugs/a-store-without-scripts-takes-a-late-discard.md";
     /** @type {Record<string, (id: string) => Promise<void>>} */
     const lateWrites = {

@@ -186,6 +186,27 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     await assert.doesNotReject(site.connectPatiently(other, "lost-plain", { username: "bob" }));
   });
 
+  test("and closes a device that is still in it because its agent was down", async () => {
+    const agent = await site.startAgent("away");
+    const home = await startBroker("away", new Store());
+    const device = await site.connectPatiently(home.port, "unaware", { clean: false });
+    await agent.stop();
+    await startCleanElsewhere("unaware");
+    await until(async () => (await site.brokersOf("unaware")).length === 0);
+    await site.startAgent("away");
+    await until(() => !device.connected);
+  });
+
+  test("and a list of the store leaves a stamped session's record as it is", async () => {
+    await site.startAgent("relister");
+    const store = new Store();
+    const first = await startBroker("relister", store);
+    await resumes(first, "relisted");
+    first.stop();
+    (await startBroker("relister", store, () => ["relisted"])).stop();
+    assert.match(await site.twinlog("scan mqtt_sessions --json"), /"relisted".*"stamped":"relister"/);
+  });
+
   test("with its queued messages", async () => {
     const home = await startBroker("home", new Store());
     await resumes(home, "queued");

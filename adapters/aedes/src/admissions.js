@@ -3,7 +3,7 @@ import { Refusal } from "./agent.js";
 import { hasLeft, HeldPackets } from "./held-packets.js";
 import { SessionWrites } from "./session-writes.js";
 import { hasSession, joinStore, stampsOf } from "./sessions.js";
-import { RESERVED_ID } from "./stored-topics.js";
+import { RESERVED_ID, topicsOf } from "./stored-topics.js";
 import { closeClient, Takeovers } from "./takeovers.js";
 import { unless } from "./unless.js";
 
@@ -229,7 +229,9 @@ export class Admissions {
     await unless(signal, this.#older.survey());
     const brokers = await unless(signal, joinStore(store, connection.broker));
     const verdict = await this.#agent.request({ op: "judge", connection: connection.id, stamp, brokers });
-    if (verdict.stale) {
+    // Brokers go on queueing for a session whose subscriptions and stamp their store has lost.
+    const isMarked = [connection.broker, ...brokers].some((name) => connection.staleOn.includes(name));
+    if (verdict.stale || (isMarked && (await topicsOf(store, client.id)).length === 0)) {
       await this.#closeDisplaced(client);
       await this.#writes.discard(client.id, stamp, () => requireWanted(client, signal));
     } else if (!stamp && connection.hasSessions) {
@@ -238,6 +240,7 @@ export class Admissions {
     }
     requireWanted(client, signal);
     const left = verdict.stale ? "" : stamp;
+    if (!client.clean) this.#writes.keepStamped(client, verdict.stamp ?? left);
     if (verdict.stamp) await this.#writes.restamp(client.id, left, verdict.stamp);
     await this.#agent.request({ op: "record", connection: connection.id, brokers });
     return left;

@@ -39,6 +39,8 @@ export class Connection {
     this.broker = admission.broker;
     /** Whether some broker may have stored a session for its ID. @type {boolean} */
     this.hasSessions = admission.hasSessions;
+    /** The brokers that a clean start has marked. @type {string[]} */
+    this.staleOn = admission.staleOn;
     /** @type {string} */
     this.ticket = admission.ticket;
     /** Stands for the hash that has accepted its password. @type {string} */

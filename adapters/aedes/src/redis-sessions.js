@@ -32,8 +32,12 @@ const IF_SAME = `
     end
   end`;
 
-const RESTAMP = `${IF_SAME}
+const UNCHANGED = 2;
+
+const RESTAMP = `
   local topic = "${STAMP}" .. ARGV[2]
+  if redis.call("HEXISTS", KEYS[1], topic) == 1 then return ${UNCHANGED} end
+  ${IF_SAME}
   redis.call("HSET", KEYS[1], topic, cmsgpack.pack({ topic = topic, qos = 0 }))
   redis.call("HDEL", KEYS[1], "${STAMP}" .. ARGV[1])
   return 1`;
@@ -111,7 +115,8 @@ export class RedisSessions {
    * @returns {Promise<boolean>} whether it still had that one
    */
   async restamp(id, stamp, former) {
-    if (!(await this.#redis.eval(RESTAMP, 1, subscriptionsOf(id), former, stamp))) return false;
+    const outcome = await this.#redis.eval(RESTAMP, 1, subscriptionsOf(id), former, stamp);
+    if (outcome !== 1) return outcome === UNCHANGED;
     await Promise.all([this.#redis.sadd(CLIENTS, id), this.#news.tellOfStamp(id, stamp)]);
     return true;
   }

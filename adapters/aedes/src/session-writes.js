@@ -1,4 +1,5 @@
 import { randomUUID } from "node:crypto";
+import { separateReceipts } from "./receipts.js";
 import { RedisSessions } from "./redis-sessions.js";
 import { stampsIn } from "./sessions.js";
 import { addTopic, removeTopics, RESERVED_ID, STAMP, topicsOf } from "./stored-topics.js";
@@ -23,10 +24,15 @@ export class SessionWrites {
   /** The stamp of the session that each client's clean start is to end. @type {WeakMap<Owner, string>} */
   #cleanStarts = new WeakMap();
 
+  /** The stamp of each client that has a lasting session. @type {WeakMap<Owner, string>} */
+  #stamps = new WeakMap();
+
   /** @param {Broker} broker */
   constructor(broker) {
     const store = (this.#store = broker.persistence);
     this.#redis = RedisSessions.of(store, () => new SubscriptionNews(broker));
+    this.#stampEachSubscription();
+    if (!store.cleanIncoming) separateReceipts(store, (client) => this.#stamps.get(client));
     if (!this.#redis) return;
     const clean = store.cleanSubscriptions.bind(store);
     store.cleanSubscriptions = async (owner, ...rest) => {
@@ -34,6 +40,31 @@ export class SessionWrites {
       if (judged === undefined || !(await this.#redis?.runsScripts())) return clean(owner, ...rest);
       if ((await this.#topicsIfSame(owner.id, judged)).length > 0) await this.discard(owner.id, judged, () => {});
     };
+  }
+
+  /** A store may lose a stamp while its client is connected, or let it expire before the subscriptions that came later. */
+  #stampEachSubscription() {
+    const store = this.#store;
+    const add = store.addSubscriptions.bind(store);
+    store.addSubscriptions = async (owner, subscriptions, ...rest) => {
+      const stamp = this.#stamps.get(owner);
+      if (!stamp) return add(owner, subscriptions, ...rest);
+      if (this.#redis && (await this.#redis.runsScripts())) {
+        await add(owner, subscriptions, ...rest);
+        await this.#redis.restamp(owner.id, stamp, "");
+      } else {
+        const isOwn = stampsIn(await topicsOf(store, owner.id)).every((stored) => stored === stamp);
+        await add(owner, isOwn ? [...subscriptions, { topic: STAMP + stamp, qos: 0 }] : subscriptions, ...rest);
+      }
+    };
+  }
+
+  /**
+   * @param {Owner} client
+   * @param {string} stamp
+   */
+  keepStamped(client, stamp) {
+    this.#stamps.set(client, stamp);
   }
 
   /**

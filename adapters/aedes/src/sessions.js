@@ -3,7 +3,7 @@ import { addTopic, RESERVED_ID, STAMP, topicsOf } from "./stored-topics.js";
 /**
  * What the adapter uses of Aedes's store of sessions.
  * @typedef {{ id: string, withStamp?: boolean }} Owner
- * @typedef {{ messageId?: number }} Packet
+ * @typedef {{ messageId?: number, cmd?: string, topic?: string, payload?: Buffer | string, brokerId?: string }} Packet
  * @typedef {object} Persistence
  * @property {(client: Owner, subscriptions: { topic: string, qos: number }[]) => Promise<void>} addSubscriptions
  * @property {(client: Owner) => Promise<{ topic: string }[]>} subscriptionsByClient
@@ -14,6 +14,8 @@ import { addTopic, RESERVED_ID, STAMP, topicsOf } from "./stored-topics.js";
  * @property {(subscriber: { clientId: string }, packet: Packet) => Promise<void>} outgoingEnqueue
  * @property {(client: Owner, will: object) => Promise<void>} putWill
  * @property {(client: Owner & { brokerId: string }) => Promise<unknown>} delWill
+ * @property {(client: Owner, packet: Packet) => Promise<void>} incomingStorePacket
+ * @property {(client: Owner, packet: Packet) => Promise<Packet>} incomingGetPacket
  * @property {(client: Owner) => AsyncIterable<Packet>} outgoingStream
  * @property {(client: Owner, packet: Packet) => Promise<void>} outgoingUpdate
  * @property {(client: Owner, packet: Packet) => Promise<unknown>} outgoingClearMessageId
