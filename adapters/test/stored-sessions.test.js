@@ -88,6 +88,17 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
   /** @param {string} clientId */
   const startCleanElsewhere = async (clientId) => (await site.connectPatiently(other, clientId)).endAsync();
 
+  /** @type {(broker: string, client: string) => Promise<void>} */
+  async function storeBySimpleAdapter(broker, client) {
+    const simple = connect(site.socketOf(broker));
+    simple.write(
+      `${JSON.stringify({ id: 1, op: "admit", client, user: "ada", password: "key", keepSession: true })}\n`,
+    );
+    assert.match(`${await once(simple, "data")}`, /"connection"/);
+    simple.destroy();
+    await until(async () => (await site.brokersOf(client)).length === 0);
+  }
+
   before(async () => {
     await site.up(1);
     await Promise.all(["home", "twin", "other", "old"].map((name) => site.startAgent(name)));
@@ -174,17 +185,21 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     const first = await startBroker("home", new Store());
     await resumes(first, "lost-stamped");
     first.stop();
-    const simple = connect(site.socketOf("home"));
-    simple.write(
-      `${JSON.stringify({ id: 1, op: "admit", client: "lost-plain", user: "ada", password: "key", keepSession: true })}\n`,
-    );
-    assert.match(`${await once(simple, "data")}`, /"connection"/);
-    simple.destroy();
-    await until(async () => (await site.brokersOf("lost-plain")).length === 0);
+    await storeBySimpleAdapter("home", "lost-plain");
     await startBroker("home", new Store());
     await until(() => site.connect(other, "lost-stamped", { username: "bob" }).catch(() => false));
     await assert.doesNotReject(site.connectPatiently(other, "lost-plain", { username: "bob" }));
   });
+
+  test(
+    "and so does one whose broker says nothing",
+    { todo: "journal/bugs/a-silent-broker-keeps-a-lost-sessions-id.md" },
+    async () => {
+      await site.startAgent("silent");
+      await storeBySimpleAdapter("silent", "lost-silently");
+      await assert.doesNotReject(site.connectPatiently(other, "lost-silently", { username: "bob" }));
+    },
+  );
 
   test("and closes a device that is still in it because its agent was down", async () => {
     const agent = await site.startAgent("away");
@@ -320,6 +335,19 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     await storeWithoutAdapter(["unseen"], store, { afresh: true });
     assert.equal(await resumes(await startBroker("twin", store), "unseen"), true);
   });
+
+  test(
+    "but not the next session, if neither had a stamp",
+    { todo: "journal/bugs/an-unstamped-successor-counts-as-ended.md" },
+    async () => {
+      await site.startAgent("late");
+      const store = await storeWithoutAdapter(["twice"]);
+      (await startBroker("late", store, () => ["twice"])).stop();
+      await startCleanElsewhere("twice");
+      await storeWithoutAdapter(["twice"], store, { afresh: true });
+      assert.equal(await resumes(await startBroker("late", store), "twice"), true);
+    },
+  );
 
   test("but not another user's, after a restore", async () => {
     await site.twinlog("backup --to ownerless");

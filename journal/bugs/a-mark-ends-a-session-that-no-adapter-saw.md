@@ -6,7 +6,7 @@
 
 **Fix.** A clean start marks no broker that shares its store. For the marks of other stores, the row says whether the marked session had a [stamp](a-mark-ends-a-later-session.md) inside it. A session there without one began later, and is kept.
 
-**What cannot be told.** An Aedes without the adapter may resume the ended session itself, or replace one that never had a stamp. Either can leave the store exactly as it was, so the session still counts as ended.
+**What cannot be told.** An Aedes without the adapter may resume the ended session itself, or replace one that never had a stamp. Either can leave the store exactly as it was, so the session [still counts as ended](an-unstamped-successor-counts-as-ended.md).
 
 **Cost.** One column.
 
