@@ -47,9 +47,7 @@ record CleanStarts(List<SessionStamp> each) {
 
     /** Whether the last one has spared sessions that one by this user would end. */
     boolean fallShortOf(Claimant asker) {
-        return !isEmpty()
-                && !last().owner().equals(EVERYBODY)
-                && (asker.isEntitled() || !last().isOf(asker.user()));
+        return !isEmpty() && !last().owner().equals(EVERYBODY) && (asker.isEntitled() || !last().isOf(asker.user()));
     }
 
     CleanStarts and(Moment at, Claimant asker) {

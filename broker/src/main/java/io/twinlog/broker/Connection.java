@@ -446,16 +446,25 @@ public final class Connection {
         public void onRestored() {
             resuming().ifPresent(judged -> judged.complete(true));
             Twinlog db = broker.db();
-if (!request.takesOver()) {
+            if (!request.takesOver()) {
                 Rows.readUntilDone(
                         db,
                         () -> attachment.thenCompose(
                                 open -> open.sessions().overrule(db, broker.name(), registration())),
                         0);
             } else if (request.keepsSession() || resuming().isPresent()) {
-// Whoever took the ID while its row was missing may have left again.
-Rows.readUntilDone(db, () -> attachment.thenCompose(open -> open.sessions().isEnded(db, standing())).thenAccept(isEnded -> { if (isEnded) { close(Why.DISPLACED); } }), 0);
-}
+                // Whoever took the ID while its row was missing may have left again.
+                Rows.readUntilDone(
+                        db,
+                        () -> attachment
+                                .thenCompose(open -> open.sessions().isEnded(db, standing()))
+                                .thenAccept(isEnded -> {
+                                    if (isEnded) {
+                                        close(Why.DISPLACED);
+                                    }
+                                }),
+                        0);
+            }
         }
 
         @Override

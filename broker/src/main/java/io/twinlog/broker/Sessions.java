@@ -171,12 +171,17 @@ final class Sessions {
     }
 
     /** Whether a clean start since its admission has ended the session of a connection that is back. */
-CompletableFuture<Boolean> isEnded(Twinlog db, Standing back) {
-SessionStamp latest = SessionStamp.of(new Moment(clusterId, back.admittedAt()), Objects.requireNonNull(back.claimant()).user());
-return db.reads().getAsync(table, with("client", back.clientId())).thenApply(row -> row.isPresent() && holdersIn(row.get(), clusterId).cleanStarts().end(latest, clusterId));
-}
+    CompletableFuture<Boolean> isEnded(Twinlog db, Standing back) {
+        SessionStamp latest = SessionStamp.of(
+                new Moment(clusterId, back.admittedAt()),
+                Objects.requireNonNull(back.claimant()).user());
+        return db.reads()
+                .getAsync(table, with("client", back.clientId()))
+                .thenApply(row -> row.isPresent()
+                        && holdersIn(row.get(), clusterId).cleanStarts().end(latest, clusterId));
+    }
 
-/** For a connection that is back after its ID has seemed free, and would have kept a clean start out meanwhile. */
+    /** For a connection that is back after its ID has seemed free, and would have kept a clean start out meanwhile. */
     CompletableFuture<?> overrule(Twinlog db, String broker, Registration winner) {
         Standing standing = winner.standing();
         if (!winner.isLive()) {

@@ -62,7 +62,8 @@ public record Rights(Set<String> roles, @Nullable String tenant, Topics publish,
                 pattern.filterFor(names, false).ifPresent(allow::add);
             }
             for (TopicPattern pattern : rules.deny()) {
-                pattern.filterFor(names, true).ifPresent(deny::add); pattern.systemTopicsFor(names).ifPresent(deny::add);
+                pattern.filterFor(names, true).ifPresent(deny::add);
+                pattern.systemTopicsFor(names).ifPresent(deny::add);
             }
         }
         return isConfined || !deny.isEmpty()

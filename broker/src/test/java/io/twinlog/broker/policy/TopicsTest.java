@@ -79,14 +79,14 @@ class TopicsTest {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"$", "$p", "$p/q"})
-void norOneThatBeginsWithADollar(String clientId) {
-Rights rights = rights(clientId, new Policy.Rules(null, List.of(TopicPattern.parse("%c/config"))));
+    @ValueSource(strings = {"$", "$p", "$p/q"})
+    void norOneThatBeginsWithADollar(String clientId) {
+        Rights rights = rights(clientId, new Policy.Rules(null, List.of(TopicPattern.parse("%c/config"))));
 
-assertThat(rights.mayPublish(clientId + "/config")).isFalse();
-}
+        assertThat(rights.mayPublish(clientId + "/config")).isFalse();
+    }
 
-@Property(seed = "1", tries = 5000)
+    @Property(seed = "1", tries = 5000)
     void aPatternIsReadBackAsWrittenOrIsRefusedByName(@ForAll("texts") String text) {
         try {
             assertThat(TopicPattern.parse(text)).hasToString(text);
