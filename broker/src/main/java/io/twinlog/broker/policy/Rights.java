@@ -63,7 +63,6 @@ public record Rights(Set<String> roles, @Nullable String tenant, Topics publish,
             }
             for (TopicPattern pattern : rules.deny()) {
                 pattern.filterFor(names, true).ifPresent(deny::add);
-                pattern.systemTopicsFor(names).ifPresent(deny::add);
             }
         }
         return isConfined || !deny.isEmpty()

@@ -35,7 +35,7 @@ public record RightsTemplate(TopicPattern.Names standIns, Set<Policy> policies) 
             return name;
         } else if (ONE_NAME.filterFor(new TopicPattern.Names(name, null, null), false)
                 .isEmpty()) {
-            return name.startsWith("$") ? name : TopicFilter.REST;
+            return TopicFilter.REST;
         }
         String start = name.startsWith("$") ? "$" : "";
         fillers.add(name.substring(start.length()));

@@ -65,15 +65,6 @@ public record TopicPattern(TopicFilter template, boolean hasNames) {
         return Optional.of(new TopicFilter(List.copyOf(levels)));
     }
 
-    /** What a denial covers besides, if a name has widened it to {@code #}. That leaves out the topics that begin with {@code $}. */
-    Optional<TopicFilter> systemTopicsFor(Names names) {
-        String first = hasNames ? fill(template.levels().get(0), names) : null;
-        return first != null && first.startsWith("$") && filterFor(names, true).equals(Optional.of(EVERYTHING.template))
-                ? Optional.of(
-                        new TopicFilter(List.of(TopicFilter.of(first).levels().get(0), TopicFilter.REST)))
-                : Optional.empty();
-    }
-
     private static boolean hasSpecialCharacter(String level) {
         return level.contains("/") || level.contains(TopicFilter.ONE) || level.contains(TopicFilter.REST);
     }

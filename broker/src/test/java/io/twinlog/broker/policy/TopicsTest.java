@@ -78,14 +78,6 @@ class TopicsTest {
         assertThat(rights.mayPublish("b/a")).isTrue();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"$", "$p", "$p/q"})
-    void norOneThatBeginsWithADollar(String clientId) {
-        Rights rights = rights(clientId, new Policy.Rules(null, List.of(TopicPattern.parse("%c/config"))));
-
-        assertThat(rights.mayPublish(clientId + "/config")).isFalse();
-    }
-
     @Property(seed = "1", tries = 5000)
     void aPatternIsReadBackAsWrittenOrIsRefusedByName(@ForAll("texts") String text) {
         try {
