@@ -2,7 +2,7 @@ import { setImmediate as nextPoll } from "node:timers/promises";
 import { Refusal } from "./agent.js";
 import { hasLeft, HeldPackets } from "./held-packets.js";
 import { SessionWrites } from "./session-writes.js";
-import { hasSession, joinStore, stampsOf } from "./sessions.js";
+import { hasSession, joinStore, stampsIn, stampsOf } from "./sessions.js";
 import { RESERVED_ID, topicsOf } from "./stored-topics.js";
 import { closeClient, Takeovers } from "./takeovers.js";
 import { unless } from "./unless.js";
@@ -102,6 +102,10 @@ export class Admissions {
     turn.then(forget, forget);
     try {
       await unless(end.signal, turn);
+      arrival.held.stopReadingAhead();
+    } catch (refusal) {
+      if (!hasLeft(client)) arrival.held.drop();
+      throw refusal;
     } finally {
       clearTimeout(timeout);
       client.conn.off("close", onClose);
@@ -135,13 +139,18 @@ export class Admissions {
       cleanStart: client.clean,
       keepSession: !client.clean,
     };
+    let mayHaveId = false;
     try {
       const connection = await this.#agent.admit(request, {
         cameAt,
         signal,
         close: () => this.#close(client),
-        vet: (rights, isEntitled) => this.#vet(client, rights, willTopic, isEntitled ? undefined : login.user),
+        vet: (rights, isEntitled) => {
+          mayHaveId = isEntitled;
+          return this.#vet(client, rights, willTopic, isEntitled ? undefined : login.user);
+        },
       });
+      mayHaveId = true;
       if (client.conn.destroyed) this.#agent.release(connection);
       else client.conn.once("close", () => this.#release(client, connection));
       this.rights.set(client, connection);
@@ -162,7 +171,9 @@ export class Admissions {
       // Aedes's own listener handles the held packets, and one of them may close the client.
       client.prependOnceListener("connected", () => client.closed || client.conn.off("close", deliver));
     } catch (error) {
-      if (hasLeft(client) && this.rights.has(client)) await deliver();
+      const isDenied = error instanceof Refusal && error.reason !== "unavailable";
+      const hasMessages = hasLeft(client) && this.rights.has(client) && !held.isEmpty;
+      if (hasMessages && !isDenied && (mayHaveId || (await this.#isOpenTo(client.id, login.user)))) await deliver();
       throw error;
     }
   }
@@ -183,11 +194,27 @@ export class Admissions {
     await nextPoll();
     await nextPoll();
     if (hasLeft(client)) throw new Error("the client has left");
-    // Its row may be missing, as after a reset.
-    const owner = this.#owners.get(client.id);
-    if (owner && !hasLeft(owner.client) && unentitledUser !== undefined && unentitledUser !== owner.user) {
+    if (unentitledUser !== undefined && this.#hasOtherUser(client.id, unentitledUser)) {
       throw denial("id_in_use", "the client ID is in use");
     }
+  }
+
+  /**
+   * Whether another user has the ID on this broker. Its row may be missing, as after a reset.
+   * @param {string} id
+   * @param {string} user
+   */
+  #hasOtherUser(id, user) {
+    const owner = this.#owners.get(id);
+    return !!owner && !hasLeft(owner.client) && owner.user !== user;
+  }
+
+  /**
+   * @param {string} client
+   * @param {string} user
+   */
+  async #isOpenTo(client, user) {
+    return !this.#hasOtherUser(client, user) && (await this.#agent.request({ op: "open", client, user })).open;
   }
 
   /**
@@ -224,11 +251,13 @@ export class Admissions {
    */
   async #settleSession(client, connection, signal) {
     const store = this.#broker.persistence;
-    const [stamp = ""] = await unless(signal, stampsOf(store, client.id));
+    const topics = await unless(signal, topicsOf(store, client.id));
+    const [stamp = ""] = stampsIn(topics);
     if (client.clean && !stamp && !connection.hasSessions) return stamp;
     await unless(signal, this.#older.survey());
     const brokers = await unless(signal, joinStore(store, connection.broker));
-    const verdict = await this.#agent.request({ op: "judge", connection: connection.id, stamp, brokers });
+    const bare = topics.length === 1 && !!stamp;
+    const verdict = await this.#agent.request({ op: "judge", connection: connection.id, stamp, bare, brokers });
     // Brokers go on queueing for a session whose subscriptions and stamp their store has lost.
     const isMarked = [connection.broker, ...brokers].some((name) => connection.staleOn.includes(name));
     if (verdict.stale || (isMarked && (await topicsOf(store, client.id)).length === 0)) {

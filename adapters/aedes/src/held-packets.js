@@ -2,6 +2,9 @@ import { promisify } from "node:util";
 
 /** @import { Aedes, Client, PublishPacket } from "aedes" */
 
+/** More than Linux's buffers at both ends hold, and so more than a client can send and leave without a wait. */
+const MOST_HELD_BYTES = 16 << 20;
+
 /**
  * Whether a client's socket has closed. Aedes hears of that only once it has read all that came before.
  * @param {Client} client
@@ -15,16 +18,35 @@ export class HeldPackets {
   #parser;
   /** @type {({ cmd: string } & Partial<PublishPacket>)[]} */
   #packets;
+  #buffer;
+  #usualLimit;
+  #isDropped = false;
 
   /** @param {Client} client */
   constructor(client) {
     this.#client = client;
     this.#parser = /** @type {any} */ (client)._parser;
     this.#packets = this.#parser._queue ?? [];
+    // Aedes pauses only in `authenticate`, and until then handles the first packet of each further read.
+    /** @type {any} */ (client).pause();
+    // Node stops reading a socket whose buffer is full, and would then not see it close.
+    this.#buffer = /** @type {any} */ (client.conn)._readableState ?? {};
+    this.#usualLimit = this.#buffer.highWaterMark;
+    if (!this.#buffer.objectMode) this.#buffer.highWaterMark = MOST_HELD_BYTES;
+  }
+
+  /** For a client that is admitted. */
+  stopReadingAhead() {
+    this.#buffer.highWaterMark = this.#usualLimit;
+  }
+
+  /** For a client that is told of a refusal. */
+  drop() {
+    this.#isDropped = true;
   }
 
   get isEmpty() {
-    return this.#packets.length === 0 && !this.#client.conn.readableLength;
+    return this.#isDropped || (this.#packets.length === 0 && !this.#client.conn.readableLength);
   }
 
   /**

@@ -35,7 +35,11 @@ export function useTwinlog(broker, options) {
 
   broker.preConnect = (client, packet, done) => {
     admissions.onConnect(client, packet);
-    preConnect.call(broker, client, packet, done);
+    preConnect.call(broker, client, packet, (error, passed) => {
+      done(error, passed);
+      // Aedes leaves that client open until it has read its next packet.
+      if (!error && passed !== true) /** @type {any} */ (client).resume();
+    });
   };
 
   broker.authenticate = (client, user, password, done) =>

@@ -88,12 +88,17 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
                 boolean isWithdrawn = devices.withdraw(admission);
                 reply.send(json -> json.writeBooleanField("withdrawn", isWithdrawn));
             }
-            case Messages.Judge(String connection, String stamp, var others) ->
+            case Messages.Open(String client, String user) ->
+                link.when(
+                        broker.isOpenTo(client, user),
+                        isOpen -> reply.send(json -> json.writeBooleanField("open", isOpen)),
+                        reply::fail);
+            case Messages.Judge(String connection, String stamp, boolean isBare, var others) ->
                 ask(
                         connection,
                         reply,
                         held -> CompletableFuture.completedFuture(
-                                Answers.judged(held.session().judge(stamp, others))));
+                                Answers.judged(held.session().judge(stamp, isBare, others))));
             case Messages.RecordSession(String connection, var others) ->
                 ask(connection, reply, held -> recorded(held.session().record(others, SessionClaim.StampPlace.INSIDE)));
             case Messages.Admit(var request) -> devices.admit(request, clock.longestWait(), reply);

@@ -41,7 +41,9 @@ final class Messages {
 
     record Withdraw(String admission) implements Call {}
 
-    record Judge(String connection, String stamp, List<String> otherBrokers) implements Call {}
+    record Judge(String connection, String stamp, boolean isBare, List<String> otherBrokers) implements Call {}
+
+    record Open(String client, String user) implements Call {}
 
     record RecordSession(String connection, List<String> otherBrokers) implements Call {}
 
@@ -87,11 +89,18 @@ final class Messages {
                         .text());
             case "judge" ->
                 new Judge(
-                        line.allowOnly(List.of("id", "op", "connection", "stamp", "brokers"))
+                        line.allowOnly(List.of("id", "op", "connection", "stamp", "bare", "brokers"))
                                 .field("connection")
                                 .text(),
                         line.optional("stamp", Input::text, ""),
+                        line.optional("bare", Input::bool, false),
                         brokers(line));
+            case "open" ->
+                new Open(
+                        line.allowOnly(List.of("id", "op", "client", "user"))
+                                .field("client")
+                                .text(),
+                        line.field("user").text());
             case "record" ->
                 new RecordSession(
                         line.allowOnly(List.of("id", "op", "connection", "brokers"))
@@ -135,7 +144,7 @@ final class Messages {
                         line.optional("stamp", Input::text, ""));
             default ->
                 throw op.bad(
-                        "expected check, take, withdraw, judge, record, admit, release, resume, discarded, will, hello, stored or audited, found "
+                        "expected check, take, withdraw, open, judge, record, admit, release, resume, discarded, will, hello, stored or audited, found "
                                 + Failure.quote(op.text()));
         };
     }

@@ -2,6 +2,7 @@ package io.twinlog.broker;
 
 import io.twinlog.broker.passwords.PasswordChecks;
 import io.twinlog.broker.policy.Rights;
+import io.twinlog.client.Columns;
 import io.twinlog.client.Options;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
@@ -297,6 +298,15 @@ public final class Broker implements AutoCloseable {
     /** Who has a client ID. */
     public CompletableFuture<Optional<Owner>> owner(String clientId) {
         return attachment.thenCompose(open -> open.registry().ownerAsync(clientId));
+    }
+
+    /** Whether no other user is connected with a client ID, or has stored a session for it. It takes nothing. */
+    public CompletableFuture<Boolean> isOpenTo(String clientId, String user) {
+        return attachment.thenCompose(open -> db.reads()
+                .getAsync(Devices.tableOf(settings.tables), Columns.with("id", clientId))
+                .thenApply(row ->
+                        row.map(Device::of).map(Device::user).map(user::equals).orElse(true))
+                .thenCombine(open.sessions().isOpenTo(db, clientId, user), Boolean::logicalAnd));
     }
 
     /** Logs why a client could not be admitted, unless that was done lately. */

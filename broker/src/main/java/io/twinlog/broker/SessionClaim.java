@@ -61,9 +61,16 @@ public final class SessionClaim {
      * @throws Denied if the session is another user's
      */
     public Verdict judge(@Nullable String stamp, Collection<String> sharing) {
+        return judge(stamp, false, sharing);
+    }
+
+    /** @param isBare whether the session has no subscription. It may then be only the stamp of a client that was refused */
+    public Verdict judge(@Nullable String stamp, boolean isBare, Collection<String> sharing) {
         SessionStamp stored = SessionStamp.parse(stamp).orElse(null);
         boolean isStale = holders.ends(stored, storeOf(sharing), table.clusterId);
-        if (!isStale && !isOpenTo(asker(), stamp)) {
+        boolean wasNeverRecorded =
+                isBare && stored != null && stored.began().cluster() == table.clusterId && holders.user() == null;
+        if (!isStale && !wasNeverRecorded && !isOpenTo(asker(), stamp)) {
             throw new Denied(Denied.Reason.ID_IN_USE, Sessions.OF_ANOTHER_USER);
         }
         boolean goesOn = !isStale && !request.cleanStart() && stored != null && stored.isOf(request.user());

@@ -112,6 +112,16 @@ final class Sessions {
         };
     }
 
+    /** What {@link #checking} would say to a user without patterns. */
+    CompletableFuture<Boolean> isOpenTo(Twinlog db, String clientId, String user) {
+        return db.reads().getAsync(table, with("client", clientId)).thenApply(row -> {
+            Holders found = row.map(its -> holdersIn(its, clusterId)).orElse(Holders.NONE);
+            return (found.user() == null && found.finding() == null)
+                    || user.equals(found.user())
+                    || SessionStamp.ownerFor(user).equals(found.finding());
+        });
+    }
+
     static Arguments withAsker(Arguments ofDevice, Claimant asker) {
         return ofDevice.add(asker.isEntitled() ? Value.NULL : Value.of(asker.user()))
                 .add(SessionStamp.ownerFor(asker.user()));
