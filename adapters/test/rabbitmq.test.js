@@ -176,6 +176,21 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
   });
 
   test(
+    "a device gets its ID back from a user that was disabled",
+    { todo: "journal/bugs/a-disabled-user-keeps-a-rabbitmq-id.md" },
+    async () => {
+      await site.twinlog("users import - --format artemis", "kim=key\nlee=key\n");
+      for (const username of ["kim", "lee"]) {
+        await site.twinlog(`put mqtt_policies subject=user:${username} publish=%u/#`);
+        await site.connect(port, "meter", { username });
+      }
+      await site.twinlog("users disable lee");
+      await assert.rejects(site.connect(port, "meter", { username: "lee" }), { code: 4 });
+      await site.connect(port, "meter", { username: "kim" });
+    },
+  );
+
+  test(
     "a session whose ID has no record is kept from other users",
     { todo: "journal/bugs/an-unrecorded-rabbitmq-session-is-open-to-others.md" },
     async () => {
