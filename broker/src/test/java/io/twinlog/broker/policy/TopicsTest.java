@@ -3,6 +3,7 @@ package io.twinlog.broker.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.twinlog.bugs.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -76,6 +77,14 @@ class TopicsTest {
 
         assertThat(rights.mayPublish("a/" + clientId + "/b")).isFalse();
         assertThat(rights.mayPublish("b/a")).isTrue();
+    }
+
+    @Test
+    @KnownBug(journal = "a-dollar-in-an-id-escapes-a-denial", failsWith = "whether it may publish")
+    void norOneThatBeginsWithADollar() {
+        Rights rights = rights("$p", new Policy.Rules(null, List.of(TopicPattern.parse("%c/config"))));
+
+        assertThat(rights.mayPublish("$p/config")).as("whether it may publish").isFalse();
     }
 
     @Property(seed = "1", tries = 5000)
