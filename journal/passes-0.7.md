@@ -13,9 +13,28 @@ What is still open is in the [known issues](../README.md#known-issues).
 | 2 | Backups, restores and the upgrade from 0.6.0 | 4 | 3 | 1 |
 | 2 | The fixes to nodes | 1 | 2 | 1 |
 | 2 | The fixes to brokers | 0 | 2 | 1 |
+| 3 | A record with a rolling upgrade, replicas and full tables | 2 | 0 | 1 |
+| 3 | The agent, Aedes, RabbitMQ and imports | 9 | 3 | 5 |
+| 3 | Disks, copies and eras | 2 | 2 | 1 |
+| 3 | The fixes to nodes | 0 | 1 | 1 |
 
 At least eight finds of the second pass came from earlier fixes.
 
 **Not tried in the second pass.** TLS, RabbitMQ, MQTT 5, AMQP and STOMP in the record. Heavy callers through the Java client. Artemis's stored sessions across an upgrade of the plugin. `recover` on damaged disks.
 
-**Not yet run on this release.** The whole of `twinlog faults all --tls`, the 30 minutes of churn, 50,000 seeds, and the timing against 0.6.0.
+**The third record.** Three of six runs ended properly, one of them on nine nodes, and had no wrong answer from a node. One showed a contested client ID among brokers of 0.6.0, which was not traced. Two of the runs that were cut short report wrong answers. They begin at calls that the killed recorders had not written down, which is the likely cause but not a proven one.
+
+**Not tried in the third pass.** A record above 1,000 commits a second, or with faults of brokers, clocks or disks. EMQX's files, WebSockets, and tables near 40 GB.
+
+**`twinlog faults all --tls`** passed 25 scenarios at 92f682f4, and then [ended early](bugs/the-wave-once-collapsed-for-a-minute.md).
+
+**Seeds.** Of 12,000 new ones, [one failed](bugs/a-seed-waited-for-an-operator.md).
+
+**What the fixes cost.** The highest rate of the wave with a p99 within 10 ms, on nine small nodes with TLS, in alternating runs on a shared host of 32 cores. Every answer was right. The runs vary too much to show a difference.
+
+| commit | first | second | third |
+| --- | --- | --- | --- |
+| 4aa6a686 (0.6.0) | 344,000 | 216,000 | 386,000 |
+| 92f682f4 | 181,000 | 419,000 | 268,000 |
+
+**Not yet run on this release.** The later fault scenarios at full size, the 30 minutes of churn, and the rest of 50,000 seeds.
