@@ -4,15 +4,64 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 
 | bug | state |
 | --- | --- |
-| [A crowd of large requests once filled a node's heap](a-heavy-crowd-once-filled-the-heap.md) | Open |
-| [The wills of a dead Aedes pass by denials and revocations](a-dead-aedes-leaves-unchecked-wills.md) | Open |
-| [A new durable subscription gets a deleted one's backlog](a-deleted-subscription-feeds-its-successor.md) | Open |
+| [On Aedes, a backlog hid that a client had left](a-backlog-hides-that-a-client-has-left.md) | Fixed |
+| [An unreadable sector that a rebuild met ended the cluster](a-bad-sector-in-a-rebuild-ends-the-cluster.md) | Fixed |
+| [A new subscription can get messages that waited in a bridge](a-bridge-feeds-a-subscriptions-successor.md) | Open |
+| [A confined user took the name of a queue that Artemis had deleted while it was idle](a-confined-user-takes-an-idle-queues-name.md) | Fixed |
+| [A leader with a damaged log withheld its sound tables](a-damaged-log-withholds-sound-tables.md) | Fixed |
+| [Artemis published a delayed will in an outage, though its device was back](a-delayed-will-is-published-in-an-outage.md) | Fixed |
+| [A device stayed in a session that had ended while its agent was down](a-device-stays-in-an-ended-session.md) | Fixed |
+| [On RabbitMQ, disabling a user that used another's ID locks that device out](a-disabled-user-keeps-a-rabbitmq-id.md) | Open |
+| [A client ID that begins with `$` escapes a denial](a-dollar-in-an-id-escapes-a-denial.md) | Open |
+| [A table that 0.6.0 dropped stays in the disk log](a-drop-before-the-upgrade-stays-in-the-log.md) | Open |
+| [A drop made old damage in the disk log fatal](a-drop-made-old-damage-in-the-log-fatal.md) | Fixed |
+| [A dropped column cut a hole in a second continuous backup](a-dropped-column-cut-a-hole-in-a-second-backup.md) | Fixed |
+| [A full heap cost a disk watch a gap](a-full-heap-costs-a-watch-a-gap.md) | Fixed |
+| [On Aedes, a client published under another user's ID by leaving early](a-leaver-publishes-under-a-taken-id.md) | Fixed |
+| [After a start with `storedClients`, each returning device needed a disk commit](a-list-unstamps-every-session.md) | Fixed |
+| [One disk scan of ten seconds moved the lead](a-long-scan-moves-the-lead.md) | Fixed |
+| [On RabbitMQ, a client ID gave another user's topics](a-rabbitmq-client-id-gives-anothers-topics.md) | Fixed |
+| [On Aedes, a refused CONNECT kept its ID from other users](a-refused-connect-keeps-its-id.md) | Fixed |
+| [A subscriber that was refused delayed its queue's replacement](a-refused-subscriber-keeps-its-queue.md) | Fixed |
+| [A replica does not follow a restore to a lower feature level](a-replica-misses-a-restore-to-a-lower-level.md) | Open |
+| [A subscriber from an outage undid a later deletion](a-returning-broker-undoes-a-later-deletion.md) | Fixed |
+| [A seed waited for a command that its operator never gave](a-seed-waited-for-an-operator.md) | Fixed |
+| [A session that had lost its stamp outlived a clean start](a-session-without-its-stamp-outlives-a-clean-start.md) | Fixed |
+| [A lost session keeps its ID from other users if its broker cannot say that it is gone](a-silent-broker-keeps-a-lost-sessions-id.md) | Open |
+| [A stopped export left its draft](a-stopped-export-leaves-its-draft.md) | Fixed |
+| [A late discard reaches the next session in a shared store that runs no scripts](a-store-without-scripts-takes-a-late-discard.md) | Open |
+| [At its user's limit on sessions, a client that another plugin refused displaced the owner](a-trial-is-left-out-at-the-session-limit.md) | Fixed |
+| [A wrong row is served until a comparison finds it](a-wrong-row-is-served-until-it-is-found.md) | Open |
+| [Aedes closed a device that published before its CONNACK](aedes-closes-a-device-that-publishes-early.md) | Fixed |
+| [Aedes published the messages of a CONNECT that it had refused](aedes-publishes-for-a-refused-connect.md) | Fixed |
+| [On Redis, an ended session swallowed the next one's message of QoS 2](an-ended-session-swallows-a-message-of-qos-2.md) | Fixed |
+| [An import kept a time to live that a later line cleared](an-import-keeps-a-cleared-time-to-live.md) | Fixed |
+| [A declaration through a plugin of 0.6.0 counted as an operator's](an-old-plugin-declares-as-an-operator.md) | Fixed |
+| [A keyed repeat ends unknown if its version was never noted (open)](an-unnoted-version-leaves-the-history.md) | Open |
+| [On RabbitMQ, a session whose ID has no record is open to other users](an-unrecorded-rabbitmq-session-is-open-to-others.md) | Open |
+| [A session that replaces an unstamped one without the adapter counts as ended](an-unstamped-successor-counts-as-ended.md) | Open |
+| [Five simulated tests pass only in some orders of events](five-tests-pass-by-their-seed.md) | Open |
+| [A stream of large commits can keep a read replica copying](large-entries-outrun-a-replica.md) | Open |
+| [On RabbitMQ, one login of another user locked a device out](one-login-locks-a-rabbitmq-device-out.md) | Fixed |
+| [On RabbitMQ, publishes waited behind other devices' logins](rabbitmq-publishes-wait-behind-logins.md) | Fixed |
+| [On RabbitMQ, a question waited in an outage after its user had changed](rabbitmq-questions-wait-after-a-change.md) | Fixed |
+| [On RabbitMQ, the answer about a shorter name was late or old](rabbitmq-questions-wait-for-shorter-names.md) | Fixed |
+| [On RabbitMQ, a first wildcard gave the topics that begin with `$`](rabbitmq-wildcards-allow-dollar-topics.md) | Fixed |
+| [On RabbitMQ, a first wildcard gets `$` topics that no permission named at the time](rabbitmq-wildcards-get-unnamed-dollar-topics.md) | Open |
+| [`recover` missed a dispute that the tables had not flushed](recover-misses-an-unflushed-dispute.md) | Fixed |
+| [After a reset, a crowd's short calls end with unknown outcomes](short-calls-are-shed-only-in-their-turn.md) | Open |
+| [Snapshots from before the upgrade overruled a flagged disk](snapshots-of-0-6-overrule-a-flagged-disk.md) | Fixed |
+| [The manual promised a restore to any point](some-points-cannot-be-restored.md) | Fixed |
+| [The wave once collapsed for a minute, with no fault](the-wave-once-collapsed-for-a-minute.md) | Open |
+| [A crowd of large requests once filled a node's heap](a-heavy-crowd-once-filled-the-heap.md) | Fixed |
+| [The wills of a dead Aedes pass by denials and revocations](a-dead-aedes-leaves-unchecked-wills.md) | Fixed |
+| [A new durable subscription gets a deleted one's backlog](a-deleted-subscription-feeds-its-successor.md) | Fixed |
 | [Discarding a session on Redis spoils other devices' messages, and the ID's next session](a-discard-spoils-other-sessions-on-redis.md) | Fixed |
-| [A discard that is held up on its way to a shared store reaches the next session](a-held-up-discard-reaches-the-next-session.md) | Open |
-| [A lost session that had no stamp keeps its ID from other users](a-lost-unstamped-session-keeps-its-id.md) | Open |
+| [A discard that is held up on its way to a shared store reaches the next session](a-held-up-discard-reaches-the-next-session.md) | Fixed |
+| [A lost session that had no stamp keeps its ID from other users](a-lost-unstamped-session-keeps-its-id.md) | Fixed |
 | [A restart of Redis locks client IDs out of an Aedes](a-redis-restart-locks-ids-out.md) | Fixed |
-| [After a restore, another user can end a session that is younger than the backup](a-stranger-ends-a-session-after-a-restore.md) | Open |
-| [A former owner that waits draws half of an exclusive queue's messages](a-waiting-owner-draws-messages.md) | Open |
+| [After a restore, another user can end a session that is younger than the backup](a-stranger-ends-a-session-after-a-restore.md) | Fixed |
+| [A former owner that waits draws half of an exclusive queue's messages](a-waiting-owner-draws-messages.md) | Fixed |
 | [Aedes publishes the messages behind a CONNECT twice](aedes-publishes-early-messages-twice.md) | Fixed |
 | [A backup refused the owner of an exclusive queue](a-backup-waits-for-its-primarys-owners.md) | Fixed |
 | [A bad block that was met during another seat's rebuild ended the cluster](a-bad-block-in-a-rebuild-ends-the-cluster.md) | Fixed |
@@ -41,27 +90,27 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A fast clock made a backup cover a time that it lacked](a-fast-clock-made-a-backup-cover-too-much.md) | Fixed |
 | [A restarted node deposed a leader that nobody could replace](a-fence-that-nobody-can-store.md) | Fixed |
 | [A cluster's first keyed call took up to three timeouts](a-first-keyed-call-takes-three-timeouts.md) | Fixed |
-| [One flipped bit turns a backup's level 4 into 5](a-flipped-bit-raises-an-old-backups-level.md) | Open |
+| [One flipped bit turns a backup's level 4 into 5](a-flipped-bit-raises-an-old-backups-level.md) | Partly fixed |
 | [A follower looked healthy with a folder that could not be restored](a-follower-looked-healthy-without-a-full-backup.md) | Fixed |
 | [A follower missed damage in its file of changes](a-follower-missed-damage-in-its-changes.md) | Fixed |
 | [`--where a==b` counted nothing](a-foreign-operator-counts-nothing.md) | Fixed |
-| [An old watch can be told of a drop that never was (open)](a-forgotten-drop-is-assumed.md) | Open |
+| [An old watch can be told of a drop that never was (open)](a-forgotten-drop-is-assumed.md) | Partly fixed |
 | [A watch got a gap that stopped short of the era that caused it](a-gap-stops-short-of-the-era.md) | Fixed |
 | [A group or another client ID takes a session's queue](a-group-takes-a-sessions-queue.md) | Fixed |
 | [A late row cannot be read after a harmless change of its table (open)](a-harmless-change-hides-a-late-row.md) | Open |
-| [A keyed request can end unknown though it has committed, or end late (open)](a-hung-disk-hides-a-keyed-commit.md) | Open |
+| [A keyed request can end unknown though it has committed, or end late (open)](a-hung-disk-hides-a-keyed-commit.md) | Fixed |
 | [A keyed count's repeat lost the indexed columns of its `next`](a-kept-count-loses-its-end.md) | Fixed |
 | [An idempotency key lowered the limits on steps and rows](a-key-lowers-the-limits.md) | Fixed |
-| [An idempotency key's record counts against the limits on bytes](a-key-takes-bytes-from-the-limits.md) | Open |
+| [An idempotency key's record counts against the limits on bytes](a-key-takes-bytes-from-the-limits.md) | Fixed |
 | [A keyed request ran after its key had got a final refusal](a-keyed-request-runs-after-its-final-refusal.md) | Fixed |
 | [A commit that was slow to arrive stopped a watch](a-large-commit-stops-a-distant-watch.md) | Fixed |
-| [A clustered Artemis that is cut off from Twinlog keeps an ended session](a-late-broker-keeps-an-ended-session.md) | Open |
+| [A clustered Artemis that is cut off from Twinlog keeps an ended session](a-late-broker-keeps-an-ended-session.md) | Fixed |
 | [A late commit passed for an earlier one](a-late-commit-passed-for-an-earlier-one.md) | Fixed |
 | [An acceptor that was added later escaped the check of login modules](a-later-acceptor-escapes-the-check-of-modules.md) | Fixed |
 | [A lease ended in `detour`, and a node was slow in `new-addresses`](a-lease-ended-in-a-detour.md) | Open |
 | [After a drop of the rules, a command about a limit opened every topic](a-limit-opens-every-topic-after-a-drop.md) | Fixed |
 | [A count with a long filter froze two lock managers](a-long-filter-freezes-the-cluster.md) | Fixed |
-| [A full backup of a lost history can pass for the latest](a-lost-full-backup-under-a-fast-clock.md) | Open |
+| [A full backup of a lost history can pass for the latest](a-lost-full-backup-under-a-fast-clock.md) | Partly fixed |
 | [A read or a transaction that a node died under ran unguarded on the next](a-lost-read-runs-unguarded.md) | Fixed |
 | [Taking a right away turned committed writes into unknown ones](a-lost-right-hides-a-commit.md) | Fixed |
 | [Losing one topic closed a whole STOMP connection](a-lost-topic-closes-a-stomp-connection.md) | Fixed |
@@ -72,11 +121,11 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Under overload, a much slower follower falls out](a-much-slower-follower-falls-out.md) | Open |
 | [A new backup credential read a dropped column's values](a-new-backup-read-dropped-values.md) | Fixed |
 | [A node with everything at its limit can pass its memory](a-node-can-pass-its-memory.md) | Open |
-| [A node that missed a removal makes the cluster wait for that seat](a-node-that-missed-a-removal-awaits-the-seat.md) | Open |
+| [A node that missed a removal makes the cluster wait for that seat](a-node-that-missed-a-removal-awaits-the-seat.md) | Fixed |
 | [A replica halted when rows came between those that it had packed](a-packed-replica-outgrows-its-source.md) | Fixed |
 | [A prepared program stayed refused for the feature level](a-program-stays-refused-for-the-level.md) | Fixed |
 | [On Artemis, a user's queue could still block a device's subscription](a-queue-still-blocks-a-subscription.md) | Fixed |
-| [In an Artemis cluster, a group on another broker shares a session's messages](a-queues-name-is-guarded-on-one-broker.md) | Open |
+| [In an Artemis cluster, a group on another broker shares a session's messages](a-queues-name-is-guarded-on-one-broker.md) | Fixed |
 | [A reader that stops between a reset and its gap takes a disk table for empty (open)](a-reader-stops-between-a-reset-and-its-gap.md) | Open |
 | [A queue that was declared again went on dropping messages](a-redeclared-queue-keeps-dropping-messages.md) | Fixed |
 | [Artemis dropped the repeat of a refused send as a duplicate](a-refused-send-counts-as-a-duplicate.md) | Fixed |
@@ -84,9 +133,9 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [`users import` refused a repeated plain entry](a-repeated-plain-entry-is-refused.md) | Fixed |
 | [A replica that was being rebuilt copied a seat that was wrong too](a-replica-copies-an-outvoted-seat.md) | Fixed |
 | [A read replica stayed with a seat whose disk was full](a-replica-stays-with-a-full-disk.md) | Fixed |
-| [A reset spreads one seat's wrong schema to every node](a-reset-spreads-a-wrong-schema.md) | Open |
+| [A reset spreads one seat's wrong schema to every node](a-reset-spreads-a-wrong-schema.md) | Fixed |
 | [A restarted Artemis destroyed a queue with a paged backlog](a-restart-destroys-a-paged-backlog.md) | Fixed |
-| [A repeated `seats remove` is refused after a restart](a-restart-forgets-former-seats.md) | Open |
+| [A repeated `seats remove` is refused after a restart](a-restart-forgets-former-seats.md) | Fixed |
 | [An Artemis that restarted in its JVM delivered no message of QoS 1](a-restarted-artemis-keeps-a-closed-journal.md) | Fixed |
 | [A restore to a time gave later commits](a-restore-to-a-time-gave-later-commits.md) | Fixed |
 | [A restore mixed in a commit of another history](a-restore-took-an-unsettled-commit-of-another-history.md) | Fixed |
@@ -102,7 +151,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A seat that read the credentials slowly took no token while they kept changing](a-slow-seat-stays-barred.md) | Fixed |
 | [A stale read bound a new client to a seat that a restore left behind](a-stale-read-binds-a-client-to-an-old-seat.md) | Fixed |
 | [SIGTERM cut a long HTTP answer short](a-stop-cuts-a-long-answer-short.md) | Fixed |
-| [A stopped follower keeps dropped values readable](a-stopped-follower-keeps-dropped-values-readable.md) | Open |
+| [A stopped follower keeps dropped values readable](a-stopped-follower-keeps-dropped-values-readable.md) | Partly fixed |
 | [A stopped restore left its files, and a pipe was called no backup](a-stopped-restore-left-its-files.md) | Fixed |
 | [A user that was disabled and enabled again between two reads kept its connections](a-user-that-is-disabled-briefly-stays.md) | Fixed |
 | [Undoing a drop by the manual lost the last commit](a-watch-gave-a-drop-the-wrong-version.md) | Fixed |
@@ -120,21 +169,21 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [An MQTT client that had left owned an exclusive queue for ever](an-mqtt-client-owns-a-queue-for-ever.md) | Fixed |
 | [A confined MQTT user deleted other users' queues](an-mqtt-filter-deletes-any-queue.md) | Fixed |
 | [An old deletion ended a new durable subscription](an-old-deletion-ends-a-new-subscription.md) | Fixed |
-| [A follower of 0.6.0 exits at its first gap after the upgrade](an-old-follower-exits-at-its-first-gap.md) | Open |
-| [A full backup of 0.6.0 cannot prove its last commits](an-old-full-backup-cannot-prove-its-history.md) | Open |
+| [A follower of 0.6.0 exits at its first gap after the upgrade](an-old-follower-exits-at-its-first-gap.md) | Fixed |
+| [A full backup of 0.6.0 cannot prove its last commits](an-old-full-backup-cannot-prove-its-history.md) | Partly fixed |
 | [An overruled clean start ended its own user's session](an-overruled-clean-start-ends-its-users-session.md) | Fixed |
 | [The owner of an exclusive queue lost its consumer when it reconnected](an-owner-loses-its-queue-when-it-reconnects.md) | Fixed |
-| [A cluster goes on with an address that it has not recorded](an-unfinished-move-is-not-recorded.md) | Open |
+| [A cluster goes on with an address that it has not recorded](an-unfinished-move-is-not-recorded.md) | Fixed |
 | [The upgrade of Artemis's plugin undid updates of shared queues](an-upgrade-undoes-a-queues-update.md) | Fixed |
 | [Another user got a device's session, or ended it](another-user-gets-a-devices-session.md) | Fixed |
 | [Beacons filled narrow links, so that no election ended](beacons-fill-narrow-links.md) | Fixed |
 | [Brokers took up a table that was half restored](brokers-took-up-a-half-restored-table.md) | Fixed |
 | [Two races could leave Artemis with a missing or half-written jar](builds-race-for-the-artemis-jars.md) | Fixed |
-| [Caps and shares can be passed by a little](caps-and-shares-leak.md) | Open |
+| [Caps and shares can be passed by a little](caps-and-shares-leak.md) | Fixed |
 | [A leader with damaged tables kept its sound log from a follower](damaged-tables-withhold-a-sound-log.md) | Fixed |
 | [Requests on their way to the loop filled the heap](decoded-requests-fill-the-heap.md) | Fixed |
 | [Disks that filled during a hand-over left no lock manager](disks-fill-during-a-hand-over.md) | Fixed |
-| [Forks that are far apart can go unnoticed](distant-forks-go-unnoticed.md) | Open |
+| [Forks that are far apart can go unnoticed](distant-forks-go-unnoticed.md) | Fixed |
 | [Each HTTP credential kept its own copies of the schema](each-gateway-keeps-a-schema.md) | Fixed |
 | [EMQX's PBKDF2 passed for a simple digest](emqx-pbkdf2-passes-for-a-digest.md) | Fixed |
 | [A copy of an emptied folder restored to an old point](file-numbers-began-again.md) | Fixed |
@@ -142,7 +191,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A follower that gathered its commits never caught up](gathered-commits-keep-a-follower-behind.md) | Fixed |
 | [On Artemis, messages that permissions hold back stay in their queue](held-back-messages-stay-in-their-queue.md) | Open |
 | [Idle HTTP watches filled the pool of answers](idle-http-watches-fill-their-pool.md) | Fixed |
-| [One client's burst of interactive changes of a busy disk row can time out](interactive-changes-of-a-busy-row-time-out.md) | Open |
+| [One client's burst of interactive changes of a busy disk row can time out](interactive-changes-of-a-busy-row-time-out.md) | Fixed |
 | [Copies of keyed calls ended as unknown in a healthy cluster](keyed-copies-end-unknown-in-a-healthy-cluster.md) | Open |
 | [A stream of large commits kept a restarted node copying](large-entries-outrun-a-joiner.md) | Fixed |
 | [Late calls of the wave showed as `wrong_epoch`](late-calls-of-the-wave-show-as-wrong-epoch.md) | Open |
@@ -182,7 +231,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Links with round trips of a second keep no lock manager](slow-links-keep-no-lock-manager.md) | Open |
 | [The bound on memory is not shown for long churn](the-bound-on-memory-is-not-shown-for-long-churn.md) | Open |
 | [The chart could not start a recovered pod](the-chart-could-not-start-a-recovered-pod.md) | Fixed |
-| [The disk log keeps a dropped table's rows](the-disk-log-keeps-dropped-rows.md) | Open |
+| [The disk log keeps a dropped table's rows](the-disk-log-keeps-dropped-rows.md) | Fixed |
 | [On RabbitMQ, the first permission took every queue, and delayed wills were lost](the-first-permission-takes-rabbitmqs-queues.md) | Fixed |
 | [A row of 256 columns took no time to live](the-widest-row-took-no-time-to-live.md) | Fixed |
 | [Two disks that met damage at once both gave up their votes](two-damaged-disks-count-on-each-other.md) | Fixed |
@@ -220,7 +269,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Under overload, followers fell behind and many calls were refused](f7-overload-pushes-followers-out.md) | Fixed |
 | [With a thousand clients in one process, calls end late](j8-a-thousand-clients-end-calls-late.md) | Open |
 | [A resumed watch misses a drop that was made below feature level 5](a-drop-below-level-5-is-forgotten.md) | An assumption |
-| [A committed HTTP write is told "unknown" when its answer has no room](k11-http-answer-without-room.md) | Open |
+| [A committed HTTP write is told "unknown" when its answer has no room](k11-http-answer-without-room.md) | Fixed |
 | [A late answer's names are not known if no node gives them](s9-late-names-that-no-node-gives.md) | Fixed |
 | [A seat that missed a change back on 0.4.0 never rejoins after an era](seats-that-changed-back-on-0-4.md) | Open |
 | [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | An assumption |

@@ -51,7 +51,6 @@ final class Load implements AutoCloseable {
             Thread.ofPlatform().name("workload").daemon().factory());
     private final CompletableFuture<Boolean> crash = new CompletableFuture<>();
     private final Workload workload;
-    private List<String> problemsBeforeClose = List.of();
 
     /** Returns once both run. */
     Load(Supplier<Options> cluster, FaultOptions options, Chronicle chronicle, History history) {
@@ -151,14 +150,14 @@ final class Load implements AutoCloseable {
                         : report.nodes().toString());
     }
 
-    /** After {@link #close}. The record of faults must be complete. */
+    /** The record of faults must be complete. */
     void judgeHistory() {
         double start = chronicle.now();
         Report report = Checker.check(history);
         Map<Verdict, Long> verdicts = history.transactions().stream()
                 .map(Transaction::call)
                 .collect(Collectors.groupingBy(call -> call.verdict(), TreeMap::new, Collectors.counting()));
-        List<String> problems = new ArrayList<>(problemsBeforeClose);
+        List<String> problems = new ArrayList<>(workload.problems());
         problems.addAll(Coverage.gaps(history, workload.committed()));
         boolean passed = report.passed() && problems.isEmpty();
         chronicle.result(
@@ -173,8 +172,6 @@ final class Load implements AutoCloseable {
     public void close() {
         wave.driver().stop();
         wave.close();
-        // A run that ends early must not blame the store for refusals that come from its own closed clients.
-        problemsBeforeClose = List.copyOf(workload.problems());
         clients.forEach(Twinlog::close);
     }
 
