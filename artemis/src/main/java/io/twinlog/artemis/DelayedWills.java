@@ -161,6 +161,11 @@ final class DelayedWills {
                         owner.filter(its -> !its.broker().equals(broker.name())).isPresent());
     }
 
+    /** The broker is stopping, and would forget them. */
+    void sendInDoubt() {
+        held.values().forEach(will -> send(will, MOST_REFUSALS));
+    }
+
     boolean holdsAny() {
         return !held.isEmpty();
     }

@@ -211,7 +211,7 @@ final class OldBacklogs {
                 true);
         int moved = copy.moveReferences(
                 MOVES_AT_ONCE,
-                new Before(boundary),
+                new Outdated(boundary, copy.getFilter()),
                 name,
                 false,
                 server.getPostOffice().getBinding(name));
@@ -223,10 +223,10 @@ final class OldBacklogs {
         return copy.getID().toString();
     }
 
-    private record Before(long boundary) implements Filter {
+    private record Outdated(long boundary, @Nullable Filter wanted) implements Filter {
         @Override
         public boolean match(Message message) {
-            return message.getMessageID() < boundary;
+            return message.getMessageID() < boundary || (wanted != null && !wanted.match(message));
         }
 
         @Override

@@ -102,6 +102,16 @@ record QueueCopies(ActiveMQServer server, QueueTraffic traffic) {
         return !Objects.equals(setting.apply(queue.getQueueConfiguration()), setting.apply(definition));
     }
 
+    /** For a copy whose messages are about to be set aside. With its old filter, a steady publisher would keep it in use. */
+    void refilter(Queue queue, QueueConfiguration definition) throws Exception {
+        if (!Objects.equals(queue.getFilter(), FilterImpl.createFilter(definition.getFilterString()))) {
+            server.updateQueue(
+                    QueueConfiguration.of(queue.getQueueConfiguration()).setFilterString(definition.getFilterString()),
+                    true);
+            traffic.awaitArrivals(queue);
+        }
+    }
+
     void destroy(Queue queue) throws Exception {
         try {
             traffic.whileUnused(queue, () -> server.destroyQueue(queue.getName(), null, true, false, false));

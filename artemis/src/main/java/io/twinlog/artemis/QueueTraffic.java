@@ -40,6 +40,7 @@ import org.apache.activemq.artemis.utils.CompositeAddress;
  */
 final class QueueTraffic {
     private static final long PATIENCE_SECONDS = 5;
+    private static final long POLL_MILLIS = 50;
 
     private final ActiveMQServer server;
     private final LoadingCache<Queue, Optional<Entrance>> entrances;
@@ -195,6 +196,20 @@ final class QueueTraffic {
         } finally {
             entrance.hasEnded = !exists(queue);
             entrance.door.unlock();
+        }
+    }
+
+    /** Waits a while for the messages and transactions that are on their way now. */
+    void awaitArrivals(Queue queue) throws InterruptedException {
+        Set<Object> expected = entrances.get(queue).orElseThrow().expected;
+        // Artemis may have chosen the queue for a message that has yet to show itself.
+        Thread.sleep(POLL_MILLIS);
+        List<Object> coming = new ArrayList<>(expected);
+        for (long waited = 0;
+                waited < TimeUnit.SECONDS.toMillis(PATIENCE_SECONDS)
+                        && coming.stream().anyMatch(expected::contains);
+                waited += POLL_MILLIS) {
+            Thread.sleep(POLL_MILLIS);
         }
     }
 

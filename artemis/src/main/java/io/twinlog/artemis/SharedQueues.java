@@ -482,6 +482,10 @@ final class SharedQueues implements AutoCloseable {
         if (entry.isEmpty() || !isClusteredCopy(queue) || !isDeclared(queue) || !traffic.exists(queue)) {
             backlogs.forget(queue);
         } else if (definition != null && isOn(queue.getAddress(), definition)) {
+            if (queue.getConsumerCount() == 0
+                    && backlogs.hasSuccessor(queue, entry.get().deletions())) {
+                copies.refilter(queue, QueueConfiguration.fromJSON(definition));
+            }
             backlogs.onDeclared(queue, entry.get().deletions(), asked);
         } else {
             backlogs.onDeleted(queue, asked);

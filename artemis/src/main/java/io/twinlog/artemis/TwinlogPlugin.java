@@ -99,6 +99,11 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             }
 
             @Override
+            public void deActivate() {
+                Optional.ofNullable(store).ifPresent(open -> open.wills.sendInDoubt());
+            }
+
+            @Override
             public void stop(ActiveMQServer stopping) {
                 close();
             }

@@ -174,6 +174,42 @@ class ClusteredQueuesTest {
     }
 
     @Test
+    void aCopyThatIsBeingSentToTakesItsSuccessorsFilter() throws Exception {
+        QueueConfiguration subscription = QueueConfiguration.of("app.picky").setAddress("jobs.picky");
+        ClientSession subscriber = fleet.session(east, "office");
+        share(subscriber, subscription.setFilterString("text = 'a'"));
+        ClientSession batch = fleet.session(west, "office", Fleet.Commits.ON_DEMAND);
+        batch.createProducer("jobs.picky").send(batch.createMessage(true).putStringProperty("text", "a"));
+        batch.queueQuery(subscription.getName());
+
+        Fleet.delete(subscriber, "app.picky");
+        share(subscriber, subscription.setFilterString("text = 'b'"));
+
+        assertThat(west.server()
+                        .locateQueue("app.picky")
+                        .getFilter()
+                        .getFilterString()
+                        .toString())
+                .isEqualTo("text = 'b'");
+        batch.close();
+    }
+
+    @Test
+    @KnownBug(journal = "a-subscriber-revives-a-deleted-backlog", failsWith = "the first message")
+    void aNewSubscriberOfADeletedCopyGetsNoBacklog() throws Exception {
+        ClientSession first = fleet.session(east, "office");
+        share(first, QueueConfiguration.of("app.revived").setAddress("jobs.revived"));
+        send(west, "jobs.revived", "old");
+        Fleet.delete(first, "app.revived");
+        awaitWest();
+
+        ClientConsumer next = fleet.session(west, "office").start().createConsumer("app.revived");
+        send(west, "jobs.revived", "new");
+
+        assertThat(take(next)).as("the first message").isEqualTo("new");
+    }
+
+    @Test
     void aRestartLeavesTheBacklogOfASubscriptionThatWasOnceDeleted() throws Exception {
         QueueConfiguration subscription = QueueConfiguration.of("app.kept").setAddress("jobs.kept");
         ClientSession subscriber = fleet.session(east, "office").start();

@@ -308,11 +308,30 @@ class StoredSessionsTest {
         assertThat(estates.getMessagesAdded()).isOne();
     }
 
+    @Test
+    void aBrokerThatStopsSendsTheWillsThatItHolds() throws Exception {
+        sleeper("executor", "legacies");
+        leaveAWill("departed", "legacies");
+        var session = StoredSession.of(east.server(), "departed").orElseThrow();
+        fleet.cluster.pause("n1");
+        try {
+            session.discard();
+        } finally {
+            fleet.cluster.resume("n1");
+        }
+
+        east.server().stop();
+        east.server().start();
+
+        assertThat(lasting("executor").receive()).isEqualTo("departed");
+    }
+
     private static void leaveAWill(String clientId, String topic) throws IOException {
         var connect = as(clientId)
                 .protocolVersion(MqttVersion.MQTT_5)
                 .properties(anHour(MqttPropertyType.SESSION_EXPIRY_INTERVAL))
                 .willFlag(true)
+                .willQoS(MqttQoS.AT_LEAST_ONCE)
                 .willTopic(topic)
                 .willMessage(clientId.getBytes(UTF_8))
                 .willProperties(anHour(MqttPropertyType.WILL_DELAY_INTERVAL));
