@@ -17,6 +17,7 @@ What is still open is in the [known issues](../README.md#known-issues).
 | 3 | The agent, Aedes, RabbitMQ and imports | 9 | 3 | 5 |
 | 3 | Disks, copies and eras | 2 | 2 | 1 |
 | 3 | The fixes to nodes | 0 | 1 | 1 |
+| 3 | The fixes to Artemis and RabbitMQ | 0 | 2 | 3 |
 
 At least eight finds of the second pass came from earlier fixes.
 

@@ -4,6 +4,9 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 
 | bug | state |
 | --- | --- |
+| [A subscriber that had changed its selector lost its backlog](a-changed-selector-loses-the-backlog.md) | Fixed |
+| [A consumer's end could deadlock a clustered Artemis](a-listener-deadlocks-a-clustered-artemis.md) | Fixed |
+| [A subscriber at a deleted subscription's copy gets its backlog](a-subscriber-revives-a-deleted-backlog.md) | Open |
 | [On Aedes, a backlog hid that a client had left](a-backlog-hides-that-a-client-has-left.md) | Fixed |
 | [An unreadable sector that a rebuild met ended the cluster](a-bad-sector-in-a-rebuild-ends-the-cluster.md) | Fixed |
 | [A new subscription can get messages that waited in a bridge](a-bridge-feeds-a-subscriptions-successor.md) | Open |
