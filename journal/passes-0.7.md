@@ -18,6 +18,7 @@ What is still open is in the [known issues](../README.md#known-issues).
 | 3 | Disks, copies and eras | 2 | 2 | 1 |
 | 3 | The fixes to nodes | 0 | 1 | 1 |
 | 3 | The fixes to Artemis and RabbitMQ | 0 | 2 | 3 |
+| 3 | The fixes to Aedes | 3 | 1 | 2 |
 
 At least eight finds of the second pass came from earlier fixes.
 

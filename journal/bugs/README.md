@@ -4,6 +4,12 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 
 | bug | state |
 | --- | --- |
+| [A broker that missed one clean start ignores the next](a-broker-that-missed-one-end-ignores-the-next.md) | Open |
+| [A held retained message overwrites a newer one](a-held-retained-message-overwrites-a-newer-one.md) | Open |
+| [A repeated SUBSCRIBE of many filters stalls Aedes](a-repeated-large-subscribe-stalls-aedes.md) | Open |
+| [A new session gets messages of an ended subscription](a-successor-gets-messages-under-traffic.md) | Open |
+| [An asynchronous hook loses a will in an outage](an-asynchronous-hook-loses-a-will.md) | Open |
+| [An ended session's queue can survive on Redis](an-ended-queue-survives-on-redis.md) | Open |
 | [A subscriber that had changed its selector lost its backlog](a-changed-selector-loses-the-backlog.md) | Fixed |
 | [A consumer's end could deadlock a clustered Artemis](a-listener-deadlocks-a-clustered-artemis.md) | Fixed |
 | [A subscriber at a deleted subscription's copy gets its backlog](a-subscriber-revives-a-deleted-backlog.md) | Open |
