@@ -132,7 +132,7 @@ final class Verification {
     /** Returns the nanoseconds until its next step, if a timer must bring that about. */
     long poll(long now) {
         if (logs.leadership() != marker.leadership) {
-            announce(false, "the lock manager changed");
+            announce(false, VerifyReport.FAILOVER);
         } else if (result != null
                 || (now - begunAt >= SHORTEST_NANOS && nodes().noneMatch(node -> isAwaited(node, now)))) {
             if (marker.record(id, judge().disputes())) {

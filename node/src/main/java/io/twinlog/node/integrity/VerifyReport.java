@@ -10,6 +10,8 @@ import java.util.List;
  * @param tables every table and index that has rows on some node, or is a memory table
  */
 public record VerifyReport(Outcome outcome, List<NodeResult> nodes, List<TableResult> tables) {
+    static final String FAILOVER = "the lock manager changed";
+
     /** The outcomes are in order from best to worst. */
     public enum Outcome {
         SAME,
@@ -32,5 +34,11 @@ public record VerifyReport(Outcome outcome, List<NodeResult> nodes, List<TableRe
     /** Whether every node was compared and is the same, and none has differed since it started. */
     public boolean flawless() {
         return outcome == Outcome.SAME && nodes.stream().allMatch(node -> node.divergences() == 0);
+    }
+
+    /** Whether a failover ended the comparison before it had found anything. */
+    public boolean cutShort() {
+        return outcome == Outcome.NOT_COMPARED
+                && nodes.stream().anyMatch(node -> node.detail().equals(FAILOVER));
     }
 }

@@ -1,11 +1,13 @@
 package io.twinlog.server.admin;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
 import io.twinlog.cluster.ClusterStatus.SeatStatus;
 import io.twinlog.cluster.Seat;
 import io.twinlog.node.integrity.VerifyReport;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.admin.AdminActions.Leases;
 import io.twinlog.server.admin.AdminActions.Locks;
@@ -18,6 +20,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's requests, made through a client, for HTTP and the command line alike. */
@@ -27,6 +32,11 @@ public final class Operator {
 
     /** A declaration that is refused for this long lacks a majority, and must not lie in wait for one. */
     private static final Duration DECLARATION_TIMEOUT = Duration.ofMinutes(1);
+
+    /** A comparison outlives this, and the next call joins it, or finds that its lock manager has gone. */
+    private static final Duration COMPARISON_TIMEOUT = Duration.ofMinutes(1);
+
+    private static final int MOST_REPEATS = 5;
 
     private static final Duration SECOND_OPINION_TIMEOUT = Duration.ofSeconds(2);
 
@@ -52,24 +62,45 @@ public final class Operator {
         return askLockManager(AdminActions.LEASES, Leases.class);
     }
 
-    /** Compares the contents of all nodes, for as long as that takes. */
+    /** Compares the contents of all nodes, for as long as that takes. After a failover it begins again. */
     public CompletableFuture<VerifyReport> verify() {
-        return verify(AdminActions.VERIFY, "{}");
+        return verify(AdminActions.VERIFY, "{}", 0);
     }
 
     /** As {@link #verify()}, and takes this seat for right in the tables that wait. */
     public CompletableFuture<VerifyReport> verifyTrusting(String seat) {
-        return verify(AdminActions.TRUST, Json.text(Records.json(Map.of("seat", seat))));
+        return verify(AdminActions.TRUST, Json.text(Records.json(Map.of("seat", seat))), 0);
     }
 
-    private CompletableFuture<VerifyReport> verify(String action, String argument) {
-        long askedAt = System.nanoTime();
-        return new Operator(client.withTimeout(ORDER_TIMEOUT))
-                .askLockManager(action, argument, VerifyReport.class, status())
-                // The call has reached its time limit, but the comparison goes on. The next call joins it.
-                .exceptionallyCompose(error -> System.nanoTime() - askedAt >= ORDER_TIMEOUT.toNanos()
-                        ? verify()
-                        : CompletableFuture.failedFuture(error));
+    private CompletableFuture<VerifyReport> verify(String action, String argument, int repeats) {
+        return status().thenCompose(seen -> {
+            long askedAt = System.nanoTime();
+            CompletableFuture<VerifyReport> asked = new Operator(client.withTimeout(COMPARISON_TIMEOUT))
+                    .askLockManager(action, argument, VerifyReport.class, CompletableFuture.completedFuture(seen));
+            return asked.handle((report, error) -> {
+                        if (error != null && System.nanoTime() - askedAt >= COMPARISON_TIMEOUT.toNanos()) {
+                            return verify();
+                        }
+                        boolean passing = error == null ? report.cutShort() : isUnavailable(error);
+                        return passing && repeats < MOST_REPEATS
+                                ? pause(repeats).thenCompose(_ -> verify(action, argument, repeats + 1))
+                                : asked;
+                    })
+                    .thenCompose(Function.identity());
+        });
+    }
+
+    private static boolean isUnavailable(Throwable error) {
+        return switch (TwinlogException.unwrap(error)) {
+            case Failure own -> own.code() == ErrorCode.UNAVAILABLE;
+            case TwinlogException answer -> answer.code() == ErrorCode.UNAVAILABLE;
+            default -> false;
+        };
+    }
+
+    private static CompletableFuture<?> pause(int doublings) {
+        long millis = ThreadLocalRandom.current().nextLong(100, 200) << doublings;
+        return CompletableFuture.runAsync(() -> {}, CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS));
     }
 
     /** Tells the node at this address that a credential changed at this version. Gives whether that is now in effect there. */

@@ -1,0 +1,46 @@
+package io.twinlog.cli.operate;
+
+import static io.twinlog.cli.operate.Fixtures.createTables;
+import static io.twinlog.cli.operate.Fixtures.row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Columns;
+import io.twinlog.client.Twinlog;
+import io.twinlog.launcher.LocalCluster;
+import io.twinlog.node.integrity.VerifyReport;
+import io.twinlog.server.admin.Operator;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class VerifyFailoverTest {
+    @Test
+    void aComparisonOutlivesItsLockManagersTerm(@TempDir Path folder) throws Exception {
+        try (LocalCluster cluster = LocalCluster.up(folder, 3);
+                Twinlog db = Fixtures.connect(cluster)) {
+            createTables(db);
+            // The pauses between the slices of these rows add up to over half a second.
+            for (int i = 0; i < 600; i++) {
+                db.put("clients", Columns.with("k", "device" + i).and("v", "x".repeat(70_000)));
+            }
+            String first = cluster.awaitLockManager();
+            Operator operator = new Operator(
+                    db.onNode(cluster.node(first.equals("n1") ? "n2" : "n1").seat()));
+            operator.lockManagerStatus().join();
+
+            CompletableFuture<VerifyReport> report = operator.verify();
+            Thread.sleep(300);
+            cluster.pause(first);
+            db.put("clients", row("after the failover"));
+            cluster.resume(first);
+
+            assertThat(report.join().nodes())
+                    .filteredOn(node -> !node.node().equals(first))
+                    .extracting(VerifyReport.NodeResult::outcome)
+                    .containsExactly(VerifyReport.Outcome.SAME, VerifyReport.Outcome.SAME);
+        }
+    }
+}
