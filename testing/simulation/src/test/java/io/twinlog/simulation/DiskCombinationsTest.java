@@ -6,6 +6,7 @@ import static io.twinlog.simulation.Scripts.count;
 import static io.twinlog.simulation.Scripts.increment;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.twinlog.client.Twinlog;
 import io.twinlog.node.NodeSettings;
@@ -19,10 +20,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A cluster comes back from a power cut with every mixture of disks. It must go on with the last commit if any disk in reach
@@ -42,9 +40,6 @@ class DiskCombinationsTest {
         ABSENT
     }
 
-    private SimulatedCluster cluster;
-    private List<Comeback> comebacks;
-
     static Stream<List<Comeback>> mixtures() {
         return Stream.concat(mixturesOf(3), mixturesOf(5))
                 .filter(mixture -> Collections.frequency(mixture, Comeback.RUNNING_BEHIND) <= mixture.size() / 2)
@@ -62,92 +57,99 @@ class DiskCombinationsTest {
                                 Stream.concat(start.stream(), Stream.of(next)).toList()));
     }
 
-    @AfterEach
-    void stop() {
-        cluster.close();
-    }
-
-    @ParameterizedTest
-    @MethodSource("mixtures")
-    void noDiskInReachLosesItsLastCommit(List<Comeback> mixture) {
-        long seed = mixture.toString().hashCode();
-        comebacks = new ArrayList<>(mixture);
-        Collections.shuffle(comebacks, new Random(seed));
-        cluster = SimulatedCluster.start(seed, mixture.size());
-        commitTwiceAndComeBack();
-
-        List<SimulatedNode> absent = those(Comeback.ABSENT);
-        List<SimulatedNode> present = cluster.nodesExcept(absent);
-        if (!goesOn() && !absent.isEmpty()) {
-            var _ = cluster.declareLost(those(Comeback.INTACT, Comeback.FLAGGED).getFirst(), absent);
-        }
-
-        if (goesOn()) {
-            assertThat(cluster.await(count(cluster.connect(), "a", DISK)))
-                    .as("%s", comebacks)
-                    .isEqualTo(2);
-            cluster.awaitReady(present);
-        } else {
-            assertThat(those(Comeback.BLANK, Comeback.ABSENT))
-                    .as("%s", comebacks)
-                    .hasSizeGreaterThan(mixture.size() / 2);
-            String cure = those(Comeback.BLANK).size() > mixture.size() / 2
-                    ? "twinlog recover"
-                    : absent.getFirst().name();
-            assertThat(those(Comeback.INTACT, Comeback.FLAGGED))
-                    .as("%s", comebacks)
-                    .allSatisfy(
-                            node -> assertThat(node.node().cluster().status().waitingFor())
-                                    .contains(cure));
-        }
+    @Test
+    void noDiskInReachLosesItsLastCommit() {
+        mixtures().toList().parallelStream().forEach(mixture -> {
+            long seed = mixture.toString().hashCode();
+            List<Comeback> comebacks = new ArrayList<>(mixture);
+            Collections.shuffle(comebacks, new Random(seed));
+            try (SimulatedCluster cluster = SimulatedCluster.start(seed, mixture.size())) {
+                assertThatCode(new Run(cluster, comebacks)::expectLastCommitOrNamedWait)
+                        .as("%s", comebacks)
+                        .doesNotThrowAnyException();
+            }
+        });
     }
 
     @Test
     void norDoesAFlaggedCopyFromBeforeTheUpgrade() {
-        comebacks = List.of(Comeback.OLD, Comeback.OLD, Comeback.FLAGGED);
-        cluster = SimulatedCluster.start(
+        try (SimulatedCluster cluster = SimulatedCluster.start(
                 1,
                 3,
-                settings ->
-                        new NodeSettings(settings.withHighestLevel(FeatureLevel.RELEASE_0_6), EngineSettings.DEFAULT));
-        cluster.nodes()
-                .forEach(node -> node.setSettings(new NodeSettings(
-                        node.settings().cluster().withHighestLevel(FeatureLevel.HIGHEST), EngineSettings.DEFAULT)));
+                settings -> new NodeSettings(
+                        settings.withHighestLevel(FeatureLevel.RELEASE_0_6), EngineSettings.DEFAULT))) {
+            cluster.nodes()
+                    .forEach(node -> node.setSettings(new NodeSettings(
+                            node.settings().cluster().withHighestLevel(FeatureLevel.HIGHEST), EngineSettings.DEFAULT)));
+            Run run = new Run(cluster, List.of(Comeback.OLD, Comeback.OLD, Comeback.FLAGGED));
 
-        commitTwiceAndComeBack();
+            run.commitTwiceAndComeBack();
 
-        assertThat(goesOn()).isTrue();
-        assertThat(cluster.await(count(cluster.connect(), "a", DISK))).isEqualTo(2);
+            assertThat(run.goesOn()).isTrue();
+            assertThat(cluster.await(count(cluster.connect(), "a", DISK))).isEqualTo(2);
+        }
     }
 
-    private void commitTwiceAndComeBack() {
-        Twinlog db = connectAndCreateTables(cluster);
-        cluster.await(increment(db, "a", DISK));
-        cluster.isolate(those(Comeback.RUNNING_BEHIND));
-        cluster.await(increment(db, "b", DISK));
-        cluster.runFor(SECOND);
-        List<Runnable> copies = those(Comeback.OLD, Comeback.OLD_AND_FLAGGED).stream()
-                .map(OldCopies::take)
-                .toList();
-        cluster.await(increment(db, "a", DISK));
-        // Time for every disk to flush the commit, but not to note that the others have.
-        cluster.runFor(SECOND / 10);
-        cluster.nodesExcept(those(Comeback.RUNNING_BEHIND)).forEach(SimulatedNode::cutPower);
-        cluster.heal();
-        copies.forEach(Runnable::run);
-        those(Comeback.BLANK).forEach(node -> node.disks().forEach(Disk::wipe));
-        those(Comeback.INTACT, Comeback.OLD, Comeback.BLANK).forEach(SimulatedNode::start);
-        those(Comeback.FLAGGED, Comeback.OLD_AND_FLAGGED).forEach(OldCopies::startRestored);
-    }
+    private record Run(SimulatedCluster cluster, List<Comeback> comebacks) {
+        void expectLastCommitOrNamedWait() {
+            commitTwiceAndComeBack();
 
-    private boolean goesOn() {
-        return cluster.world().runUntil(() -> cluster.findLeader().isPresent(), 10 * SECOND);
-    }
+            List<SimulatedNode> absent = those(Comeback.ABSENT);
+            List<SimulatedNode> present = cluster.nodesExcept(absent);
+            if (!goesOn() && !absent.isEmpty()) {
+                var _ = cluster.declareLost(
+                        those(Comeback.INTACT, Comeback.FLAGGED).getFirst(), absent);
+            }
 
-    private List<SimulatedNode> those(Comeback... kinds) {
-        return IntStream.range(0, comebacks.size())
-                .filter(seat -> List.of(kinds).contains(comebacks.get(seat)))
-                .mapToObj(cluster.nodes()::get)
-                .toList();
+            if (goesOn()) {
+                assertThat(cluster.await(count(cluster.connect(), "a", DISK)))
+                        .as("%s", comebacks)
+                        .isEqualTo(2);
+                cluster.awaitReady(present);
+            } else {
+                assertThat(those(Comeback.BLANK, Comeback.ABSENT))
+                        .as("%s", comebacks)
+                        .hasSizeGreaterThan(comebacks.size() / 2);
+                String cure = those(Comeback.BLANK).size() > comebacks.size() / 2
+                        ? "twinlog recover"
+                        : absent.getFirst().name();
+                assertThat(those(Comeback.INTACT, Comeback.FLAGGED))
+                        .as("%s", comebacks)
+                        .allSatisfy(node -> assertThat(
+                                        node.node().cluster().status().waitingFor())
+                                .contains(cure));
+            }
+        }
+
+        void commitTwiceAndComeBack() {
+            Twinlog db = connectAndCreateTables(cluster);
+            cluster.await(increment(db, "a", DISK));
+            cluster.isolate(those(Comeback.RUNNING_BEHIND));
+            cluster.await(increment(db, "b", DISK));
+            cluster.runFor(SECOND);
+            List<Runnable> copies = those(Comeback.OLD, Comeback.OLD_AND_FLAGGED).stream()
+                    .map(OldCopies::take)
+                    .toList();
+            cluster.await(increment(db, "a", DISK));
+            // Time for every disk to flush the commit, but not to note that the others have.
+            cluster.runFor(SECOND / 10);
+            cluster.nodesExcept(those(Comeback.RUNNING_BEHIND)).forEach(SimulatedNode::cutPower);
+            cluster.heal();
+            copies.forEach(Runnable::run);
+            those(Comeback.BLANK).forEach(node -> node.disks().forEach(Disk::wipe));
+            those(Comeback.INTACT, Comeback.OLD, Comeback.BLANK).forEach(SimulatedNode::start);
+            those(Comeback.FLAGGED, Comeback.OLD_AND_FLAGGED).forEach(OldCopies::startRestored);
+        }
+
+        boolean goesOn() {
+            return cluster.world().runUntil(() -> cluster.findLeader().isPresent(), 10 * SECOND);
+        }
+
+        private List<SimulatedNode> those(Comeback... kinds) {
+            return IntStream.range(0, comebacks.size())
+                    .filter(seat -> List.of(kinds).contains(comebacks.get(seat)))
+                    .mapToObj(cluster.nodes()::get)
+                    .toList();
+        }
     }
 }
