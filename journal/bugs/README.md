@@ -4,6 +4,9 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 
 | bug | state |
 | --- | --- |
+| [A failover ended `verify` with no result](a-failover-ends-verify.md) | Fixed |
+| [Two tests with deadlines were crowded out by other tests](tests-with-deadlines-were-crowded-out.md) | Fixed |
+| [A file of the tables kept a dropped row in the outbox](the-outbox-keeps-a-dropped-row.md) | Fixed |
 | [A broker that missed one clean start ignores the next](a-broker-that-missed-one-end-ignores-the-next.md) | Open |
 | [A held retained message overwrites a newer one](a-held-retained-message-overwrites-a-newer-one.md) | Open |
 | [A repeated SUBSCRIBE of many filters stalls Aedes](a-repeated-large-subscribe-stalls-aedes.md) | Open |

@@ -45,6 +45,11 @@ public interface DiskMachine {
         return Long.MAX_VALUE;
     }
 
+    /** False if no table or index was ever dropped. */
+    default boolean mayHaveDropped() {
+        return false;
+    }
+
     /** False while other seats are known to have the right rows, and this one is not. */
     default boolean mayBeCopied() {
         return true;

@@ -10,6 +10,7 @@ import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Entry;
 import io.twinlog.raft.RaftLog;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ record DiskImage(
         boolean tailIsPartial,
         long condemnedDisk,
         long suspectBoot,
-        boolean holdsDroppedRows) {
+        Optional<Boolean> holdsDroppedRows) {
 
     List<Entry> entries() {
         return tail == null ? List.of() : tail;

@@ -120,7 +120,7 @@ final class DiskLoader {
                                                 .orElse(0L),
                                         decode(log.get(9), ByteSource::readVarLong)
                                                 .orElse(0L),
-                                        log.get(11).isPresent());
+                                        log.get(11).map(value -> !Arrays.equals(value, LogEraser.DONE)));
                             } catch (MalformedException malformed) {
                                 damaged.accept(String.valueOf(malformed.getMessage()));
                                 return;

@@ -50,7 +50,8 @@ public final class DiskMember {
         RaftLog entries = image.log(bootstrapConfig);
         this.log =
                 new DiskLog(context, image, flushCounter, entries::commitIndex, this::touch, this::congested, damaged);
-        this.eraser = new LogEraser(context, tables, log, image.holdsDroppedRows());
+        this.eraser =
+                new LogEraser(context, tables, log, image.holdsDroppedRows().orElseGet(machine::mayHaveDropped));
         long appliedTerm = image.applied().position().term();
         Ballot ballot = image.ballot().term() < appliedTerm ? new Ballot(appliedTerm, null) : image.ballot();
         this.group = new RaftGroup(context, RaftGroup.DISK_EPOCH, self, ballot, entries, log);

@@ -1,6 +1,7 @@
 package io.twinlog.cluster.disklog;
 
 import io.twinlog.cluster.membership.ClusterContext;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.WriteBatch;
 import java.time.Duration;
 import java.util.function.LongPredicate;
@@ -8,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a dropped table's rows out of the disk log's files, by cutting the log once no seat needs that part of it. */
 final class LogEraser {
+    static final byte[] DONE = {0};
+
     /** Drops share a cut for so long, and read replicas then get as long to pass it. */
     private static final long PAUSE = Duration.ofSeconds(30).toNanos();
 
@@ -41,7 +44,7 @@ final class LogEraser {
         if (tables.lastDrop() > lastDropSeen) {
             lastDropSeen = tables.lastDrop();
             if (wanted == 0) {
-                store(new WriteBatch().put(LogKeys.HOLDS_DROPPED_ROWS, new byte[0]));
+                store(new WriteBatch().put(LogKeys.HOLDS_DROPPED_ROWS, new byte[] {1}));
             }
             want(lastDropSeen);
         }
@@ -74,7 +77,11 @@ final class LogEraser {
         flushed = null;
         if (index >= wanted) {
             wanted = 0;
-            store(new WriteBatch().delete(LogKeys.HOLDS_DROPPED_ROWS));
+            // Below level 6 an earlier release may yet run on this disk.
+            store(
+                    context.levels.current() >= FeatureLevel.RELEASE_0_7
+                            ? new WriteBatch().put(LogKeys.HOLDS_DROPPED_ROWS, DONE)
+                            : new WriteBatch().delete(LogKeys.HOLDS_DROPPED_ROWS));
         } else {
             dueAt = context.now() + PAUSE;
         }

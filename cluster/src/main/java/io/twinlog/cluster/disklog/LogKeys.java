@@ -27,7 +27,7 @@ final class LogKeys {
      */
     static final byte[] SUSPECT = {0, 'o'};
 
-    /** Present until the {@link LogEraser} has done its work. */
+    /** One while the {@link LogEraser} has work, and zero once that is done. Earlier releases drop rows without a word here. */
     static final byte[] HOLDS_DROPPED_ROWS = {0, 'x'};
 
     static final byte[] ENTRIES_START = {1};

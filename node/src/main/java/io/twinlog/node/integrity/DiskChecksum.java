@@ -87,6 +87,11 @@ public final class DiskChecksum implements DiskMachine {
         return engine.firstHeldBack(state);
     }
 
+    @Override
+    public boolean mayHaveDropped() {
+        return engine.mayHaveDropped();
+    }
+
     private void replaceDisputes(Disputes next, WriteBatch effects) {
         if (!next.equals(disputes)) {
             disputes = next;

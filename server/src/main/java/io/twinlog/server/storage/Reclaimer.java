@@ -93,6 +93,8 @@ final class Reclaimer implements AutoCloseable {
         try (FlushOptions flush = new FlushOptions();
                 WriteOptions how = new WriteOptions()) {
             rocks.flush(flush.setWaitForFlush(true));
+            // Rows pass through the engine's outbox on their way to their table.
+            merge(new byte[] {StoreKeys.ENGINE}, new byte[] {StoreKeys.ROWS});
             for (byte[] note : notes) {
                 ByteSource range = rangeIn(note);
                 merge(range.readBytes(), range.readBytes());

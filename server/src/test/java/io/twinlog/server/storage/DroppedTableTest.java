@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.Store;
+import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -178,5 +179,21 @@ class DroppedTableTest {
                 .filter(file -> file.toString().endsWith(".sst"))
                 .mapToLong(file -> file.toFile().length())
                 .sum();
+    }
+
+    @Test
+    void norDoesAFileKeepTheOutboxThatCarriedItsRow() throws IOException {
+        byte[] outbox = {StoreKeys.ENGINE, 'b'};
+        byte[] row = new byte[2 * ROW_BYTES];
+        new Random(1).nextBytes(row);
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
+            tables.write(new WriteBatch().put(outbox, row), true);
+        }
+        try (Database tables = Database.open(data.resolve("tables/current"), StoreKind.TABLES, 16 << 20)) {
+            tables.write(List.of(new WriteBatch().delete(outbox)), true);
+            tables.write(List.of(new WriteBatch().deleteRange(bytes("d"), bytes("e"))), true);
+            tables.reclaim();
+            assertThat(tableFileBytes()).isLessThan(ROW_BYTES);
+        }
     }
 }

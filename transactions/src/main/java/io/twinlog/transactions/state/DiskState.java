@@ -517,4 +517,12 @@ public final class DiskState implements DiskMachine {
         call.write(key);
         return key.toByteArray();
     }
+
+    @Override
+    public boolean mayHaveDropped() {
+        int idsInUse = schema().tables().stream()
+                .mapToInt(table -> 1 + table.indexes().size())
+                .sum();
+        return Schema.FIRST_TABLE_ID + idsInUse < schema().nextId();
+    }
 }

@@ -3,7 +3,6 @@ package io.twinlog.simulation.engine;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.Watch;
 import io.twinlog.ports.FeatureLevel;
@@ -116,7 +115,6 @@ class DropsAndBackupsTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "a-drop-before-the-upgrade-stays-in-the-log", failsWith = "logs with the dropped row")
     void theDiskLogLosesWhatTheLastReleaseDropped() {
         restartWith(1, FeatureLevel.HIGHEST);
         SimulatedNode node = manager();
