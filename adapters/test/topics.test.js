@@ -22,9 +22,7 @@ test("a filter passes if all of its topics are allowed, and none is denied", () 
     for (const [asked, wanted] of sets) {
       const shared = [...wanted].filter((topic) => ruled.has(topic)).length;
       const isAllowed = new Topics({ allow: [rule], deny: [] }).include(asked);
-      // These two have the same topics, but differ in form.
-      const isSpecial = rule === "+/#" && asked === "#";
-      assert.equal(isAllowed, shared === wanted.size && !isSpecial, `allow ${rule}, ask ${asked}`);
+      assert.equal(isAllowed, shared === wanted.size, `allow ${rule}, ask ${asked}`);
       assert.equal(
         new Topics({ allow: null, deny: [rule] }).include(asked),
         shared === 0,

@@ -62,8 +62,11 @@ export class Topics {
  * Whether every topic of the second filter is in the first.
  * @param {string[]} wide
  * @param {string[]} narrow
+ * @returns {boolean}
  */
 function covers(wide, narrow) {
+  // Every topic has a first level.
+  if (narrow[0] === "#") return covers(wide, ["+", "#"]);
   if (skipsSystemTopic(wide, narrow)) return false;
   for (const [i, level] of wide.entries()) {
     if (level === "#") return true;

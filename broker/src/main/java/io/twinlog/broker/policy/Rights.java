@@ -62,6 +62,9 @@ public record Rights(Set<String> roles, @Nullable String tenant, Topics publish,
                 pattern.filterFor(names, false).ifPresent(allow::add);
             }
             for (TopicPattern pattern : rules.deny()) {
+                if (pattern.deniesEverythingTo(names)) {
+                    return Topics.NONE;
+                }
                 pattern.filterFor(names, true).ifPresent(deny::add);
             }
         }

@@ -15,7 +15,8 @@ public record TopicPattern(TopicFilter template, boolean hasNames) {
             @Nullable String clientId,
             @Nullable String tenant) {}
 
-    static final TopicPattern EVERYTHING = new TopicPattern(TopicFilter.of(TopicFilter.REST), false);
+    /** Unlike {@code #}, it has the topics that begin with {@code $}. No text stands for it. */
+    static final TopicPattern EVERYTHING = new TopicPattern(new TopicFilter(List.of()), false);
 
     private static final Pattern PLACEHOLDER = Pattern.compile("%[uct%]");
 
@@ -63,6 +64,12 @@ public record TopicPattern(TopicFilter template, boolean hasNames) {
             levels.add(filled);
         }
         return Optional.of(new TopicFilter(List.copyOf(levels)));
+    }
+
+    /** Whether this denial leaves no topic at all. No filter can say so, since {@code #} leaves out those that begin with {@code $}. */
+    boolean deniesEverythingTo(Names names) {
+        return equals(EVERYTHING)
+                || (hasNames && filterFor(names, true).equals(Optional.of(TopicFilter.of(TopicFilter.REST))));
     }
 
     private static boolean hasSpecialCharacter(String level) {

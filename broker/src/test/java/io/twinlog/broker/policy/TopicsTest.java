@@ -3,7 +3,6 @@ package io.twinlog.broker.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.twinlog.bugs.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -79,12 +78,27 @@ class TopicsTest {
         assertThat(rights.mayPublish("b/a")).isTrue();
     }
 
-    @Test
-    @KnownBug(journal = "a-dollar-in-an-id-escapes-a-denial", failsWith = "whether it may publish")
-    void norOneThatBeginsWithADollar() {
-        Rights rights = rights("$p", new Policy.Rules(null, List.of(TopicPattern.parse("%c/config"))));
+    @ParameterizedTest
+    @ValueSource(strings = {"$", "$p", "$p/q", "$+", "p/q"})
+    void norOneWhoseTopicBeginsWithADollar(String clientId) {
+        for (String denied : List.of("%c/config", "%c%u/config", "$own-%c/config")) {
+            Rights rights = rights(clientId, new Policy.Rules(null, List.of(TopicPattern.parse(denied))));
+            String topic = denied.replace("%c", clientId).replace("%u", "ada");
 
-        assertThat(rights.mayPublish("$p/config")).as("whether it may publish").isFalse();
+            assertThat(rights.mayPublish(topic) || rights.maySubscribe(topic))
+                    .as(topic)
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void aDenialThatCannotBeReadCoversMoreThanAWildcardDoes() {
+        Policy.Rules system = new Policy.Rules(List.of(TopicPattern.parse("$SYS/#")), List.of());
+        Policy.Rules wildcard = new Policy.Rules(List.of(), List.of(TopicPattern.parse("#")));
+
+        assertThat(rights("p", system, wildcard).maySubscribe("$SYS/load")).isTrue();
+        assertThat(rights("p", system, Policy.Rules.NOTHING).maySubscribe("$SYS/load"))
+                .isFalse();
     }
 
     @Property(seed = "1", tries = 5000)
@@ -112,8 +126,10 @@ class TopicsTest {
         assertThat(rights.publish().allow()).containsExactly(TopicFilter.of("%/xada"));
     }
 
-    private static Rights rights(String clientId, Policy.Rules rules) {
+    private static Rights rights(String clientId, Policy.Rules... rules) {
         return Rights.of(
-                new TopicPattern.Names("ada", clientId, null), Set.of(), List.of(new Policy(rules, rules, null)));
+                new TopicPattern.Names("ada", clientId, null),
+                Set.of(),
+                Stream.of(rules).map(both -> new Policy(both, both, null)).toList());
     }
 }
