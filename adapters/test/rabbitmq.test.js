@@ -175,20 +175,35 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     await site.connect(port, "sensor", { username: "bob" });
   });
 
-  test(
-    "a device gets its ID back from a user that was disabled",
-    { todo: "journal/bugs/a-disabled-user-keeps-a-rabbitmq-id.md" },
-    async () => {
-      await site.twinlog("users import - --format artemis", "kim=key\nlee=key\n");
-      for (const username of ["kim", "lee"]) {
-        await site.twinlog(`put mqtt_policies subject=user:${username} publish=%u/#`);
-        await site.connect(port, "meter", { username });
-      }
-      await site.twinlog("users disable lee");
-      await assert.rejects(site.connect(port, "meter", { username: "lee" }), { code: 4 });
-      await site.connect(port, "meter", { username: "kim" });
-    },
-  );
+  test("a device gets its ID back from a user that was disabled", async () => {
+    await site.twinlog("users import - --format artemis", "kim=key\nlee=key\nmax=key\n");
+    for (const username of ["kim", "lee"]) {
+      await site.twinlog(`put mqtt_policies subject=user:${username} publish=%u/#`);
+      await site.connect(port, "meter", { username });
+    }
+    await site.twinlog("users disable lee");
+    await assert.rejects(site.connect(port, "meter", { username: "lee" }), { code: 4 });
+    await site.connect(port, "meter", { username: "kim" });
+  });
+
+  test("but not if that user subscribed with topics that it got after its login", async () => {
+    await site.twinlog("put mqtt_policies subject=user:max publish=%u/#");
+    const device = await site.connect(port, "gauge", { username: "max", clean: false });
+    const record = () => site.twinlog("get mqtt_last_users client=gauge vhost=/ --json");
+    const atLogin = await record();
+    await site.twinlog("put mqtt_policies subject=user:max publish=%u/# subscribe=wages/#");
+    await until(async () => (await askToBind("max", "wages.#")) === "allow");
+    await device.subscribeAsync("wages/#", { qos: 1 });
+    await until(async () => (await record()) !== atLogin);
+    await site.twinlog("users remove max");
+    for (const username of ["max", "kim"]) await assert.rejects(site.connect(port, "gauge", { username }), { code: 4 });
+  });
+
+  test("a client ID that is not UTF-8 is refused, since it would pass for others", async () => {
+    const logIn = async (/** @type {string} */ id) =>
+      (await ask(`user?username=ada&password=key&client_id=${id}`)).text();
+    assert.deepEqual([await logIn("x%FF"), await logIn("x%EF%BF%BD")], ["deny", "allow"]);
+  });
 
   test(
     "a session whose ID has no record is kept from other users",

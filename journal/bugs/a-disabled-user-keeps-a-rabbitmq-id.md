@@ -1,9 +1,13 @@
-# On RabbitMQ, disabling a user that used another's ID locks that device out
+# On RabbitMQ, disabling a user that used another's ID locked that device out
 
-**Open.** Found by an independent test of [the fix for lockouts](one-login-locks-a-rabbitmq-device-out.md).
+**Found by** an independent test of [the fix for lockouts](one-login-locks-a-rabbitmq-device-out.md).
 
-**How it shows.** Two users may subscribe to the same topics. One connects with the ID of the other's device, and is then disabled. The device is refused until its user has a pattern for the ID, or the ID's row in `mqtt_last_users` is deleted. The agent logs that.
+**How it showed.** Two users might subscribe to the same topics. One connected with the ID of the other's device, and was then disabled. The device was refused from then on.
 
-**Why it is open.** The record has only the user's name, so a disabled user must count as having had every topic. A fix would store its topics too, and has not been tried.
+**Cause.** The record had only the user's name, so a disabled or deleted user counted as having had every topic.
 
-**Test.** "a device gets its ID back …" in `rabbitmq.test.js`, which is expected to fail.
+**Fix.** The record also has a digest of the user's topics. Each subscription renews it, since a connected user can get more. That write is repeated through an outage, and the subscription does not wait for it.
+
+**Cost.** A column in `mqtt_last_users`, and a read for each subscription.
+
+**Tests.** "a device gets its ID back …" and "but not if that user subscribed …" in `rabbitmq.test.js`.

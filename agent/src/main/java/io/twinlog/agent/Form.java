@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,11 @@ record Form(Map<String, List<String>> fields) {
 
     String text(String name) {
         return new String(bytes(name), UTF_8);
+    }
+
+    /** False if it is there but is not UTF-8, so that other bytes give the same text. */
+    boolean isText(String name) {
+        return !has(name) || Arrays.equals(bytes(name), text(name).getBytes(UTF_8));
     }
 
     @Nullable

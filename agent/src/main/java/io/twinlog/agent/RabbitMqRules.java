@@ -66,7 +66,7 @@ public final class RabbitMqRules {
 
     CompletableFuture<String> user(Form form) {
         String user = form.text("username");
-        if (!form.has("password")) {
+        if (!form.has("password") || !form.isText("username") || !form.isText("client_id")) {
             return CompletableFuture.completedFuture(DENY);
         }
         Login login = logins.open(user, form.bytes("password"), form.optional("client_id"), () -> {});
@@ -110,7 +110,8 @@ public final class RabbitMqRules {
                 .claim(
                         client,
                         vhost,
-                        form.text("username"),
+                        LastUsers.Use.of(
+                                form.text("username"), rightsOf(login, client).subscribe()),
                         last -> login.claimant().isEntitled() ? YES : hasTopicsOf(last, login, client))
                 .thenApply(isClaimed -> {
                     if (!isClaimed) {
@@ -121,13 +122,14 @@ public final class RabbitMqRules {
                 });
     }
 
-    /** A user with more topics could not give the ID back. */
-    private CompletableFuture<Boolean> hasTopicsOf(String other, Login login, String client) {
-        return followed.get(other).thenApply(user -> {
+    /** A user with more topics could not give the ID back. A disabled or deleted one counts as it was recorded. */
+    private CompletableFuture<Boolean> hasTopicsOf(LastUsers.Use last, Login login, String client) {
+        return followed.get(last.user()).thenApply(user -> {
             Rights.Topics own = rightsOf(login, client).subscribe();
-            Rights.Topics others = user.login().roles().isPresent()
-                    ? rightsOf(user.login(), client).subscribe()
-                    : Rights.Topics.ALL;
+            if (user.login().roles().isEmpty()) {
+                return own.equals(Rights.Topics.ALL) || last.equals(LastUsers.Use.of(last.user(), own));
+            }
+            Rights.Topics others = rightsOf(user.login(), client).subscribe();
             return covers(own, others) && covers(others, own);
         });
     }
@@ -186,17 +188,21 @@ public final class RabbitMqRules {
 
     CompletableFuture<String> topic(Form form) {
         String key = form.text("routing_key");
+        String client = form.optional("variable_map.client_id");
         boolean publishes = form.text("permission").equals("write");
         boolean isTopic = form.text("name").equals(exchange);
-        return judge(
-                form,
-                form.optional("variable_map.client_id"),
-                (user, rights) -> !isTopic && hasNoRules(rights)
-                        ? YES
-                        : namesWithinOthers(form, user, rights).thenCompose(taken -> {
-                            Rights.Topics topics = without(taken, publishes ? rights.publish() : rights.subscribe());
-                            return !RoutingKeys.include(topics, key) ? NO : publishes ? YES : staysWithin(topics, key);
-                        }));
+        return judge(form, client, (user, rights) -> {
+            if (client != null && !publishes) {
+                lastUsers.noteSubscription(
+                        client, form.text("vhost"), LastUsers.Use.of(form.text("username"), rights.subscribe()));
+            }
+            return !isTopic && hasNoRules(rights)
+                    ? YES
+                    : namesWithinOthers(form, user, rights).thenCompose(taken -> {
+                        Rights.Topics topics = without(taken, publishes ? rights.publish() : rights.subscribe());
+                        return !RoutingKeys.include(topics, key) ? NO : publishes ? YES : staysWithin(topics, key);
+                    });
+        });
     }
 
     private CompletableFuture<Boolean> staysWithin(Rights.Topics topics, String key) {
