@@ -20,11 +20,17 @@ describe("Before Aedes has answered a CONNECT", { timeout: 600_000 }, () => {
   /** @type {import("./harness.js").Program} */
   let agent;
 
-  async function startBroker({ name = "east", timeoutMs = 300_000, preConnect = async () => {} } = {}) {
+  async function startBroker({
+    name = "east",
+    timeoutMs = 300_000,
+    preConnect = async () => {},
+    willPrefix = "",
+  } = {}) {
     /** @type {import("aedes").Client[]} */
     const arrivals = [];
     const broker = await Aedes.createBroker({
-      preConnect(client, _, done) {
+      preConnect(client, { will }, done) {
+        if (will) will.topic = willPrefix + will.topic;
         arrivals.push(client);
         preConnect().then(() => done(null, true));
       },
@@ -120,6 +126,15 @@ describe("Before Aedes has answered a CONNECT", { timeout: 600_000 }, () => {
     });
     for (const id of ids) await site.connectPatiently(east.port, id);
     assert.deepEqual(east.published, ["free"]);
+  });
+
+  test("a will is judged as the program's own hook has left it", async () => {
+    await site.twinlog("users add cat", "key");
+    await site.twinlog("put mqtt_policies subject=user:cat publish=site/#");
+    const { port } = await startBroker({ willPrefix: "site/" });
+    await assert.doesNotReject(
+      site.connectPatiently(port, "lamp", { username: "cat", will: { topic: "gone", payload: "" } }),
+    );
   });
 
   test("a refusal between a session's stamp and its record leaves the ID free", async () => {

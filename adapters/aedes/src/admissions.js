@@ -70,7 +70,10 @@ export class Admissions {
   onConnect(client, packet) {
     this.#arrivals.set(client, {
       cameAt: performance.now(),
-      willTopic: packet.will?.topic,
+      // The program's own hook has yet to run.
+      get willTopic() {
+        return packet.will?.topic;
+      },
       held: new HeldPackets(client),
     });
   }

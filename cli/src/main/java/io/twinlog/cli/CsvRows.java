@@ -38,12 +38,12 @@ final class CsvRows implements RowSource {
     CsvRows(FileText file, FileFormat format, char usualDelimiter, Table table) throws IOException {
         this.file = file;
         this.table = table;
-        String firstLine = file.peekFirstLine();
-        CsvDelimiter delimiter = CsvDelimiter.of(firstLine, usualDelimiter);
+
+        CsvDelimiter delimiter = CsvDelimiter.of(file.peekFirstLine(), usualDelimiter);
         startsWithHint = delimiter.isHinted();
         CSVFormat csv = format.csv(delimiter.value());
         // No name starts with a space, so one in the header shows that spaces are layout and no part of the values.
-        boolean spaced = firstLine.contains(csv.getDelimiterString() + " ");
+        boolean spaced = file.peekLineAfter(startsWithHint ? 1 : 0).contains(csv.getDelimiterString() + " ");
         parser = csv.builder().setIgnoreSurroundingSpaces(spaced).get().parse(file.reader());
         records = parser.iterator();
     }

@@ -66,8 +66,22 @@ final class FileText {
 
     /** The first line that is not blank, or its first few thousand characters. The reader stays where it is. */
     String peekFirstLine() throws IOException {
+        return peekLineAfter(0);
+    }
+
+    /** The same, after so many lines that are not blank. */
+    String peekLineAfter(int lines) throws IOException {
+        reader.mark((lines + 1) * PEEKED_CHARS);
+        String line = readLine();
+        for (int passed = 0; passed < lines; passed++) {
+            line = readLine();
+        }
+        reader.reset();
+        return line;
+    }
+
+    private String readLine() throws IOException {
         StringBuilder line = new StringBuilder();
-        reader.mark(PEEKED_CHARS);
         for (int count = 0; count < PEEKED_CHARS; count++) {
             int next = reader.read();
             if (next < 0 || ((next == '\n' || next == '\r') && !line.isEmpty())) {
@@ -77,7 +91,6 @@ final class FileText {
                 line.append((char) next);
             }
         }
-        reader.reset();
         return line.toString();
     }
 

@@ -135,6 +135,7 @@ class ExportImportTest {
             c.csv  # UTF-16       # id\tname\tcredit~a\tZoë, B\t-7
             d.csv  # windows-1252 # id,name,credit~a,"Zoë, B",-7
             g.csv  # UTF-8        # id, name, credit~a, "Zoë, B", -7.0
+            h.csv  # UTF-8        # sep=;~id; name; credit~a; Zoë, B; -7
             e.json # UTF-16       # ~ [~ {"id": "a",~ "name": "Zoë, B", "credit": -7}~]~
             f.json # UTF-8        # {~ "id": "a",~ "name": "Zoë, B"~}~{~ "id": "a", "credit": -7~}
             """)

@@ -120,7 +120,7 @@ public final class EmqxUsers {
         }
     }
 
-    /** An archive has EMQX's settings, and a hash of PBKDF2 would pass for a simple digest. */
+    /** An archive has EMQX's settings, and a hash of PBKDF2 or a plain key in hexadecimal would pass for a simple digest. */
     void checkSettings(String hocon) {
         settingsNameADigest = Pattern.compile("name\\s*=\\s*\"?(sha\\d*|md5)\\b")
                 .matcher(hocon)
@@ -130,6 +130,10 @@ public final class EmqxUsers {
             throw ErrorCode.BAD_REQUEST.failure(
                     "the archive's cluster.hocon names pbkdf2. Give its mac_fun and iterations,"
                             + " as in --hash pbkdf2-sha256:4096, or --hash digest if the built-in database does not use it");
+        } else if (algorithm.isEmpty()
+                && Pattern.compile("\\bname\\s*=\\s*\"?plain\\b").matcher(hocon).find()) {
+            throw ErrorCode.BAD_REQUEST.failure(
+                    "the archive's cluster.hocon names plain. Give --hash plain, or --hash digest if the built-in database does not use it");
         }
     }
 

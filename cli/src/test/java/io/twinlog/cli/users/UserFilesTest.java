@@ -164,6 +164,13 @@ class UserFilesTest {
         assertThatThrownBy(() -> new EmqxUsers("").read(file, "user_id")).hasMessageContaining("--hash digest");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"plain", "pbkdf2"})
+    void anArchiveWhoseSecretsCouldPassForDigestsNeedsItsAlgorithm(String name) {
+        String settings = "password_hash_algorithm {name = " + name + ", salt_position = disable}";
+        assertThatThrownBy(() -> new EmqxUsers("").checkSettings(settings)).hasMessageContaining("--hash " + name);
+    }
+
     @Test
     void emqxsCsvReadsAlikeHoweverASpreadsheetSavesIt() throws IOException {
         String hash = PasswordHash.fingerprint((PASSWORD + "pepper").getBytes(UTF_8));
