@@ -68,8 +68,7 @@ public final class SessionClaim {
     public Verdict judge(@Nullable String stamp, boolean isBare, Collection<String> sharing) {
         SessionStamp stored = SessionStamp.parse(stamp).orElse(null);
         boolean isStale = holders.ends(stored, storeOf(sharing), table.clusterId);
-        boolean wasNeverRecorded =
-                isBare && stored != null && stored.began().cluster() == table.clusterId && holders.user() == null;
+        boolean wasNeverRecorded = stored != null && wasNeverRecorded(stored.began(), isBare);
         if (!isStale && !wasNeverRecorded && !isOpenTo(asker(), stamp)) {
             throw new Denied(Denied.Reason.ID_IN_USE, Sessions.OF_ANOTHER_USER);
         }
@@ -79,6 +78,20 @@ public final class SessionClaim {
                 goesOn || !request.keepsSession()
                         ? null
                         : SessionStamp.of(admittedAt(), request.user()).toString());
+    }
+
+    /** Whether a stamp is that of a client which was then refused: the record has no owner, or has had this user since before. */
+    private boolean wasNeverRecorded(Moment stampedAt, boolean isBare) {
+        if (stampedAt.cluster() != table.clusterId) {
+            return false;
+        } else if (holders.user() == null) {
+            return isBare;
+        }
+        Moment begunAt = holders.begunAt();
+        return request.user().equals(holders.user())
+                && begunAt != null
+                && begunAt.cluster() == table.clusterId
+                && begunAt.isBefore(stampedAt, table.clusterId);
     }
 
     /** Records on disk what the request does, and that the verdict was obeyed. Most requests change nothing, and cost nothing. */

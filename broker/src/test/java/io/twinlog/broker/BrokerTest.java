@@ -589,6 +589,30 @@ class BrokerTest {
     }
 
     @Test
+    void anEntitledUserThatFailsAfterItsStampLeavesTheSessionToItsOwner() {
+        db.put(
+                tables + "_users",
+                with("name", "bob").and("keyHash", HASH).and("enabled", true).and("clientIds", "pump"));
+        Broker home = broker("home");
+        String stamp = null;
+        for (String user : List.of("ada", "bob", "ada")) {
+            Connection client = home.connect(new Request("pump", user, KEY, null, true, false, true), why -> {});
+            client.checked().thenCompose(checked -> client.takeId()).join();
+            SessionClaim.Verdict verdict = client.session().judge(stamp, List.of());
+            assertThat(verdict.isStale()).isFalse();
+            stamp = verdict.newStamp();
+            if (user.equals("ada")) {
+                client.session()
+                        .record(List.of(), SessionClaim.StampPlace.INSIDE)
+                        .join();
+            }
+            client.release().join();
+        }
+
+        assertThat(SessionStamp.parse(stamp).orElseThrow().isOf("ada")).isTrue();
+    }
+
+    @Test
     void aBrokerMakesItsOwnTablesAgain() {
         policies.limit(db, ACME, 5L);
         Broker broker = broker("b1");
