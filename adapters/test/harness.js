@@ -23,12 +23,13 @@ export async function until(holds, describe = () => `never true: ${holds}`) {
   }
 }
 
-export async function freePort() {
+/** @type {(besides?: number) => Promise<number>} */
+export async function freePort(besides) {
   const server = createServer().listen(0, "127.0.0.1");
   await once(server, "listening");
   const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
   await once(server.close(), "close");
-  return port;
+  return port === besides ? freePort(besides) : port;
 }
 
 /** A process and its children. */

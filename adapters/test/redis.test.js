@@ -1,17 +1,35 @@
 import assert from "node:assert/strict";
+import { AsyncLocalStorage } from "node:async_hooks";
+import { mkdtempSync, rmSync } from "node:fs";
 import { createRequire } from "node:module";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { Aedes } from "aedes";
 import { SessionWrites } from "../aedes/src/session-writes.js";
 import { hideStamps, joinStore, stampsOf } from "../aedes/src/sessions.js";
-import { freePort, Program } from "./harness.js";
+import { freePort, Program, until } from "./harness.js";
 
 const require = createRequire(import.meta.url);
 /** @type {any[]} */
 const [inRedis, Redis] = ["aedes-persistence-redis", "ioredis"].map((name) => require(name));
 
-for (const runsScripts of [true, false])
-  describe(`With sessions in a Redis that ${runsScripts ? "runs" : "forbids"} scripts`, { timeout: 600_000 }, () => {
+/** Set for what happens while a write is held up. */
+const isMeanwhile = new AsyncLocalStorage();
+
+const kinds = [
+  { kind: "a Redis that runs scripts", forbidden: [] },
+  { kind: "a Redis that forbids scripts", forbidden: ["-eval"] },
+  { kind: "a Redis cluster", forbidden: [], isCluster: true },
+  {
+    kind: "a Redis that forbids scripts and transactions",
+    forbidden: ["-eval", "-@transaction"],
+    todo: "journal/bugs/a-store-without-scripts-takes-a-late-discard.md",
+  },
+];
+
+for (const { kind, forbidden, isCluster, todo } of kinds)
+  describe(`With sessions in ${kind}`, { timeout: 600_000 }, () => {
     /** @type {Program} */
     let server;
     /** @type {any} */
@@ -23,52 +41,86 @@ for (const runsScripts of [true, false])
     /** @type {SessionWrites} */
     let writes;
     let sent = 0;
+    let folder = "";
+
+    /** Another broker of that store. @type {Awaited<ReturnType<typeof startBroker>>} */
+    let other;
+
+    /** @type {(port: number, mq?: any) => Promise<{ redis: any, store: any, broker: any, writes: SessionWrites }>} */
+    async function startBroker(port, mq) {
+      const [address, keyPrefix] = [{ host: "127.0.0.1", port }, "mqtt:"];
+      const redis = isCluster ? new Redis.Cluster([address], { keyPrefix }) : new Redis({ ...address, keyPrefix });
+      const store = inRedis({ conn: redis, cluster: isCluster });
+      // As a minifier would.
+      Object.defineProperty(store.asyncPersistence.constructor, "name", { value: "a" });
+      /** @type {any} */
+      const broker = await Aedes.createBroker({ persistence: store, mq });
+      hideStamps(store);
+      return { redis, store, broker, writes: new SessionWrites(broker) };
+    }
 
     before(async () => {
       const port = await freePort();
-      server = new Program(["redis-server", "--bind", "127.0.0.1", "--port", `${port}`, "--save", ""], process.env);
+      folder = mkdtempSync(join(tmpdir(), "twinlog-"));
+      const flags = `--bind 127.0.0.1 --port ${port} --cluster-enabled ${isCluster ? "yes" : "no"}`;
+      const bus = `--cluster-announce-ip 127.0.0.1 --cluster-port ${await freePort(port)}`;
+      server = new Program(
+        ["redis-server", ...`${flags} ${bus}`.split(" "), "--dir", folder, "--save", ""],
+        process.env,
+      );
       await server.printed("Ready to accept connections");
-      redis = new Redis({ host: "127.0.0.1", port });
-      if (!runsScripts) await redis.acl("SETUSER", "default", "-eval");
-      store = inRedis({ conn: redis });
-      // As a minifier would.
-      Object.defineProperty(store.asyncPersistence.constructor, "name", { value: "a" });
-      broker = await Aedes.createBroker({ persistence: store });
-      hideStamps(store);
-      writes = new SessionWrites(broker);
+      const admin = new Redis({ host: "127.0.0.1", port });
+      await admin.acl("SETUSER", "default", ...forbidden);
+      if (isCluster) {
+        await admin.cluster("ADDSLOTSRANGE", 0, 16383);
+        await until(async () => (await admin.cluster("INFO")).includes("cluster_state:ok"));
+      }
+      admin.disconnect();
+      ({ redis, store, broker, writes } = await startBroker(port));
+      other = await startBroker(port, broker.mq);
     });
 
-    after(() => {
-      broker.close();
-      redis.disconnect();
-      return server.stop();
+    after(async () => {
+      for (const each of [broker, other.broker]) each.close();
+      for (const each of [redis, other.redis]) each.disconnect();
+      await server.stop();
+      rmSync(folder, { recursive: true });
     });
+
+    /** @type {(id: string, stamp: string) => { id: string }} */
+    function connected(id, stamp) {
+      const client = { id };
+      writes.keepStamped(client, stamp);
+      return client;
+    }
 
     /** @type {(id: string, stamp: string) => Promise<void>} */
     async function begin(id, stamp) {
       await writes.restamp(id, "", stamp);
-      await store.addSubscriptions({ id }, [{ topic: "news", qos: 2 }]);
+      await store.addSubscriptions(connected(id, stamp), [{ topic: "news", qos: 2 }]);
     }
 
-    /** @param {string[]} ids */
+    const newMessage = () => ({ topic: "news", payload: "text", qos: 2, brokerId: "east", brokerCounter: ++sent });
+    /** As a broker does that takes them for subscribers. @param {string[]} ids */
     const sendTo = (...ids) =>
       store.outgoingEnqueueCombi(
-        ids.map((clientId) => ({ clientId })),
-        { topic: "news", payload: "text", qos: 2, brokerId: "east", brokerCounter: ++sent },
+        ids.map((clientId) => ({ clientId, topic: "news" })),
+        newMessage(),
       );
     /** @param {string} id */
     const queueOf = (id) => store.outgoingStream({ id }).toArray();
     /** @param {string} id */
     const discard = (id) => writes.discard(id, "old", () => {});
-    /** Does what another broker would for the device's next connection. @param {string} id */
-    async function replace(id) {
-      await writes.discard(id, (await stampsOf(store, id))[0] ?? "", () => {});
-      await begin(id, "new");
-      await sendTo(id);
+    /** The other broker begins the device's next session, and queues a message for it. @param {string} id */
+    async function replace(id, topic = "news") {
+      await other.writes.discard(id, (await stampsOf(other.store, id))[0] ?? "", () => {});
+      await other.writes.restamp(id, "", "new");
+      await other.store.addSubscriptions({ id }, [{ topic, qos: 2 }]);
+      await other.store.outgoingEnqueueCombi([{ clientId: id, topic }], { ...newMessage(), topic });
     }
     /** @param {string} id */
-    const isQueuedFor = async (id) =>
-      (await store.subscriptionsByTopic("news")).some((/** @type {any} */ { clientId }) => clientId === id);
+    const isQueuedFor = async (id, topic = "news") =>
+      (await store.subscriptionsByTopic(topic)).some((/** @type {any} */ { clientId }) => clientId === id);
     /** Its stamps, and how many subscriptions and messages it has. @param {string} id */
     const sessionOf = async (id) => [
       await stampsOf(store, id),
@@ -93,15 +145,13 @@ for (const runsScripts of [true, false])
       assert.deepEqual(await sessionOf("late"), [["new"], 1, 1]);
     });
 
-    // A script removes the queue before the stamp.
-    if (!runsScripts)
-      test("the queue of a half-discarded session goes, and that of an unstamped one stays", async () => {
-        await store.addSubscriptions({ id: "unstamped" }, [{ topic: "news", qos: 2 }]);
-        await sendTo("half", "unstamped");
-        for (const id of ["half", "unstamped"]) await writes.finishDiscard(id);
-        assert.deepEqual(await sessionOf("half"), [[], 0, 0]);
-        assert.deepEqual(await sessionOf("unstamped"), [[], 1, 1]);
-      });
+    test("the queue of a half-discarded session goes, and that of an unstamped one stays", async () => {
+      await store.addSubscriptions({ id: "unstamped" }, [{ topic: "news", qos: 2 }]);
+      for (const clientId of ["half", "unstamped"]) await store.outgoingEnqueue({ clientId }, newMessage());
+      for (const id of ["half", "unstamped"]) await writes.finishDiscard(id);
+      assert.deepEqual(await sessionOf("half"), [[], 0, 0]);
+      assert.deepEqual(await sessionOf("unstamped"), [[], 1, 1]);
+    });
 
     test("writes end though their broadcasts are lost", async (t) => {
       t.mock.method(broker, "publish", () => {});
@@ -113,10 +163,11 @@ for (const runsScripts of [true, false])
 
     test("a stamp that the store has lost comes back with the next subscription, but not into another session", async () => {
       await begin("succeeded", "new");
-      for (const client of [{ id: "forgotten" }, { id: "succeeded" }]) {
-        writes.keepStamped(client, "old");
-        await store.addSubscriptions(client, [{ topic: "news", qos: 2 }]);
-      }
+      await store.addSubscriptions(connected("forgotten", "old"), [{ topic: "news", qos: 2 }]);
+      await assert.rejects(
+        store.addSubscriptions(connected("succeeded", "old"), [{ topic: "news", qos: 2 }]),
+        /replaced/,
+      );
       assert.deepEqual([await stampsOf(store, "forgotten"), await stampsOf(store, "succeeded")], [["old"], ["new"]]);
     });
 
@@ -132,7 +183,65 @@ for (const runsScripts of [true, false])
       for (const client of [next, clean]) await assert.rejects(store.incomingGetPacket(client, packet));
     });
 
-    const todo = !runsScripts && "journal/bugs/a-store-without-scripts-takes-a-late-discard.md";
+    test("a broker that is behind the news queues nothing for the next session", async () => {
+      await begin("behind", "old");
+      await replace("behind", "other");
+      await sendTo("behind");
+      assert.deepEqual(await sessionOf("behind"), [["new"], 1, 1]);
+    });
+
+    test("a broker that has missed one session's end obeys the next one's", async (t) => {
+      await begin("missed", "old");
+      t.mock.method(broker, "publish", (/** @type {unknown} */ _, /** @type {() => void} */ done) => done());
+      await discard("missed");
+      await writes.restamp("missed", "", "new");
+      t.mock.restoreAll();
+      await store.addSubscriptions(connected("missed", "new"), [{ topic: "news", qos: 2 }]);
+      await writes.discard("missed", "new", () => {});
+      assert.equal(await isQueuedFor("missed"), false);
+    });
+
+    /**
+     * Runs a write on a new session for each of its requests and broadcasts, and holds up that one and those behind it.
+     * @param {import("node:test").TestContext} t
+     * @param {Record<"write" | "meanwhile" | "check", (id: string) => Promise<unknown>>} steps
+     */
+    async function holdUpEachStep(t, { write, meanwhile, check }) {
+      for (let heldStep = 0; ; heldStep++) {
+        const id = `${t.name} ${heldStep}`;
+        await begin(id, "old");
+        await Promise.all([sendTo(id), sendTo(id)]);
+        let steps = 0;
+        /** @type {Promise<unknown> | undefined} */
+        let held;
+        for (const [target, call] of [
+          [Redis.prototype, "sendCommand"],
+          [broker, "publish"],
+        ]) {
+          const send = target[call];
+          /** @type {(this: unknown, ...words: any[]) => unknown} */
+          const sendLate = function (...words) {
+            if (isMeanwhile.getStore() || steps++ < heldStep) return send.apply(this, words);
+            held ??= isMeanwhile.run(true, meanwhile, id);
+            return held.then(() => send.apply(this, words));
+          };
+          t.mock.method(target, call, sendLate);
+        }
+        await write(id).catch((error) => assert.match(error.message, /replaced/));
+        await held;
+        t.mock.restoreAll();
+        if (!held) return assert.ok(heldStep > 0);
+        await check(id);
+      }
+    }
+
+    test("a discard deletes the queue, though its first message is acknowledged at any step", (t) =>
+      holdUpEachStep(t, {
+        write: discard,
+        meanwhile: (id) => other.redis.lpop(`outgoing:${encodeURIComponent(id)}`),
+        check: async (id) => assert.deepEqual(await sessionOf(id), [[], 0, 0], id),
+      }));
+
     /** @type {Record<string, (id: string) => Promise<void>>} */
     const lateWrites = {
       discard,
@@ -142,36 +251,29 @@ for (const runsScripts of [true, false])
         writes.expectCleanStart(client, "old");
         return store.cleanSubscriptions(client);
       },
+      message: sendTo,
+      subscription: (id) => store.addSubscriptions(connected(id, "old"), [{ topic: "more", qos: 2 }]),
     };
     for (const [name, write] of Object.entries(lateWrites)) {
-      test(`a ${name} that is held up at any step spares the next session`, { todo }, async (t) => {
-        for (let heldStep = 0; ; heldStep++) {
-          const id = `${name} ${heldStep}`;
-          await begin(id, "old");
-          await sendTo(id);
-          let steps = 0;
-          const calls = ["eval", "hdel", "del", "srem", "hmsetBuffer", "hgetallBuffer", "lindex"].map((call) => [
-            redis,
-            call,
-          ]);
-          for (const [target, call] of [...calls, [broker, "publish"]]) {
-            const send = target[call].bind(target);
-            t.mock.method(target, call, (/** @type {unknown[]} */ ...words) => {
-              if (steps++ !== heldStep) return send(...words);
-              t.mock.restoreAll();
-              return (held = replace(id).then(() => send(...words)));
-            });
-          }
-          /** @type {Promise<unknown> | undefined} */
-          let held;
-          await write(id).catch((error) => assert.match(error.message, /replaced/));
-          t.mock.restoreAll();
-          if (!held) return assert.ok(heldStep > 0);
-          await held;
-          assert.deepEqual(await sessionOf(id), [["new"], 1, 1], id);
-          assert.ok(await isQueuedFor(id), id);
-          assert.ok(await redis.sismember("clients", id), id);
-        }
-      });
+      const topic = name === "message" ? "other" : "news";
+      test(`a ${name} that is held up at any step spares the next session`, { todo }, (t) =>
+        holdUpEachStep(t, {
+          write,
+          meanwhile: (id) => replace(id, topic),
+          async check(id) {
+            assert.deepEqual(await sessionOf(id), [["new"], 1, 1], id);
+            assert.ok(await isQueuedFor(id, topic), id);
+            assert.ok(await redis.sismember("clients", id), id);
+          },
+        }),
+      );
     }
+
+    test("an ended session's connection removes no subscription of the next", async () => {
+      await begin("leaving", "new");
+      await assert.rejects(store.removeSubscriptions(connected("leaving", "old"), ["news"]), /replaced/);
+      assert.deepEqual([await sessionOf("leaving"), await isQueuedFor("leaving")], [[["new"], 1, 0], true]);
+      await store.removeSubscriptions(connected("leaving", "new"), ["news"]);
+      assert.deepEqual([await sessionOf("leaving"), await isQueuedFor("leaving")], [[["new"], 0, 0], false]);
+    });
   });

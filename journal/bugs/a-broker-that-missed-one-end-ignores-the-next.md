@@ -1,9 +1,13 @@
-# A broker that missed one clean start ignores the next
+# A broker that missed one clean start ignored the next
 
-**Open.** Found by an independent test of the fixes to Aedes.
+**Found by** an independent test of the fixes to Aedes.
 
-**How it shows.** An Aedes that lost its link to Redis across a clean start can go on queueing for the ended subscription.
+**How it showed.** An Aedes lost its link to Redis across a clean start. After a later one, it still queued messages for the ended subscription, and another user's session got them.
 
-**Cause, by reading.** `SubscriptionNews` passes over the later news.
+**Cause.** It had not heard of the second session's stamp, and so took that session's end for late news of an earlier one.
 
-No fix has been tried, and it has no test yet.
+**Fix.** [Redis judges each message](a-successor-gets-messages-under-traffic.md), whatever the broker has heard. The news of each subscription also names its stamp. Late news is now corrected in its buffer, since an emitter with a prefix gives each listener its own packet.
+
+**Cost.** About 100 bytes in each broadcast of a subscription.
+
+**Test.** "a broker that is behind the news …" and "a broker that has missed one session's end …" in `adapters/test/redis.test.js`.

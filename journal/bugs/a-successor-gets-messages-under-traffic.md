@@ -1,9 +1,13 @@
-# A new session gets messages of an ended subscription
+# A new session got messages of an ended subscription
 
-**Open.** Found by an independent test of the fixes to Aedes.
+**Found by** an independent test of the fixes to Aedes.
 
-**How it shows.** On Aedes with Redis, another user's new session can get messages that were being queued for the ended one.
+**How it showed.** Two Aedes shared Redis, under 200 messages a second and with no fault. Of 40 new sessions of another user, with no subscription, 29 got messages of the ended ones' topic.
 
-**Cause, by reading.** `tellOfEnd` returns while other brokers are still queueing.
+**Cause.** Each broker queues by its own copy of the subscriptions, and takes several round trips to do so. Nothing stopped it once the session had ended.
 
-No fix has been tried, and it has no test yet.
+**Fix.** Redis queues a message only if the subscription that it matched is still stored when the write arrives. In the same way, a connection's SUBSCRIBE and UNSUBSCRIBE need its session's stamp. A review found that those of a displaced connection reached the next session.
+
+**Cost.** Queueing 20,000 messages for each of five sessions took 6.0 s, where Aedes alone took 4.6 s (one run each, on a shared machine). A Redis cluster takes three round trips for each, where it took one. Redis keeps the body of a message that it did not queue until its `packetTTL`.
+
+**Test.** "a message that is held up at any step spares the next session" and its neighbours in `adapters/test/redis.test.js`.

@@ -1,16 +1,14 @@
 import { randomUUID } from "node:crypto";
 import { separateReceipts } from "./receipts.js";
 import { RedisSessions } from "./redis-sessions.js";
-import { stampsIn } from "./sessions.js";
+import { replaced, stampsIn } from "./sessions.js";
+import { StampRenewal } from "./stamp-renewal.js";
 import { addTopic, removeTopics, RESERVED_ID, STAMP, topicsOf } from "./stored-topics.js";
-import { SubscriptionNews } from "./subscription-news.js";
 
 /**
  * @import { Broker } from "./admissions.js"
  * @import { Owner, Persistence } from "./sessions.js"
  */
-
-const replaced = () => new Error("another broker has replaced the session");
 
 /**
  * Begins and ends the sessions in a broker's store. Each call names the stamp of the session that was judged, or empty text if that
@@ -30,14 +28,20 @@ export class SessionWrites {
   /** @param {Broker} broker */
   constructor(broker) {
     const store = (this.#store = broker.persistence);
-    this.#redis = RedisSessions.of(store, () => new SubscriptionNews(broker));
+    this.#redis = RedisSessions.of(broker);
     this.#stampEachSubscription();
     if (!store.cleanIncoming) separateReceipts(store, (client) => this.#stamps.get(client));
     if (!this.#redis) return;
+    const remove = store.removeSubscriptions.bind(store);
+    store.removeSubscriptions = (owner, filters, ...rest) => {
+      const stamp = this.#stamps.get(owner);
+      if (stamp) this.#redis?.expectRemoval(filters, stamp);
+      return remove(owner, filters, ...rest);
+    };
     const clean = store.cleanSubscriptions.bind(store);
     store.cleanSubscriptions = async (owner, ...rest) => {
       const judged = this.#cleanStarts.get(owner);
-      if (judged === undefined || !(await this.#redis?.runsScripts())) return clean(owner, ...rest);
+      if (judged === undefined) return clean(owner, ...rest);
       if ((await this.#topicsIfSame(owner.id, judged)).length > 0) await this.discard(owner.id, judged, () => {});
     };
   }
@@ -46,16 +50,15 @@ export class SessionWrites {
   #stampEachSubscription() {
     const store = this.#store;
     const add = store.addSubscriptions.bind(store);
+    /** @type {WeakMap<Owner, StampRenewal>} */
+    const renewals = new WeakMap();
     store.addSubscriptions = async (owner, subscriptions, ...rest) => {
       const stamp = this.#stamps.get(owner);
       if (!stamp) return add(owner, subscriptions, ...rest);
-      if (this.#redis && (await this.#redis.runsScripts())) {
-        await add(owner, subscriptions, ...rest);
-        await this.#redis.restamp(owner.id, stamp, "");
-      } else {
-        const isOwn = stampsIn(await topicsOf(store, owner.id)).every((stored) => stored === stamp);
-        await add(owner, isOwn ? [...subscriptions, { topic: STAMP + stamp, qos: 0 }] : subscriptions, ...rest);
-      }
+      if (this.#redis) return add(owner, [...subscriptions, { topic: STAMP + stamp, qos: 0 }], ...rest);
+      await add(owner, subscriptions, ...rest);
+      if (!renewals.has(owner)) renewals.set(owner, new StampRenewal(store, owner, stamp));
+      await renewals.get(owner)?.afterSubscription();
     };
   }
 
@@ -82,7 +85,7 @@ export class SessionWrites {
    * @param {string} stamp
    */
   async restamp(id, judged, stamp) {
-    if (this.#redis && (await this.#redis.runsScripts())) {
+    if (this.#redis) {
       if (await this.#redis.restamp(id, stamp, judged)) return;
       throw replaced();
     }
@@ -103,7 +106,7 @@ export class SessionWrites {
       await topicsIfSame();
       await store.cleanIncoming({ id });
     }
-    if (this.#redis && (await this.#redis.runsScripts())) return this.#redis.discard(id, judged, topicsIfSame);
+    if (this.#redis) return this.#redis.discard(id, judged, await topicsIfSame());
     if (await this.#dropsWholeQueues()) return removeTopics(store, id, [...(await topicsIfSame()), STAMP]);
     const filters = (await topicsIfSame()).filter((topic) => !topic.startsWith(STAMP));
     await removeTopics(store, id, filters);
@@ -121,8 +124,8 @@ export class SessionWrites {
 
   /** Deletes the queue that is left if a broker stops just after it has removed the subscriptions and the stamp. @param {string} id */
   async finishDiscard(id) {
-    if (!(await this.#redis?.runsScripts()) && (await this.#dropsWholeQueues()))
-      await removeTopics(this.#store, id, [STAMP]);
+    if (this.#redis) await this.#redis.dropStrayQueue(id);
+    else if (await this.#dropsWholeQueues()) await removeTopics(this.#store, id, [STAMP]);
   }
 
   async #dropsWholeQueues() {

@@ -3,7 +3,8 @@ import { addTopic, RESERVED_ID, STAMP, topicsOf } from "./stored-topics.js";
 /**
  * What the adapter uses of Aedes's store of sessions.
  * @typedef {{ id: string, withStamp?: boolean }} Owner
- * @typedef {{ messageId?: number, cmd?: string, topic?: string, payload?: Buffer | string, brokerId?: string }} Packet
+ * @typedef {{ messageId?: number, cmd?: string, topic?: string, payload?: Buffer | string, brokerId?: string, brokerCounter?: number }} Packet
+ * @typedef {{ clientId: string, topic?: string }} Recipient with the filter that a message has matched, if any
  * @typedef {object} Persistence
  * @property {(client: Owner, subscriptions: { topic: string, qos: number }[]) => Promise<void>} addSubscriptions
  * @property {(client: Owner) => Promise<{ topic: string }[]>} subscriptionsByClient
@@ -11,7 +12,8 @@ import { addTopic, RESERVED_ID, STAMP, topicsOf } from "./stored-topics.js";
  * @property {(client: Owner) => Promise<void>} cleanSubscriptions
  * @property {() => Promise<{ clientsCount: number }>} countOffline
  * @property {(client: Owner) => Promise<void>} [cleanIncoming]
- * @property {(subscriber: { clientId: string }, packet: Packet) => Promise<void>} outgoingEnqueue
+ * @property {(recipient: Recipient, packet: Packet) => Promise<void>} outgoingEnqueue
+ * @property {(recipients: Recipient[], packet: Packet) => Promise<void>} outgoingEnqueueCombi
  * @property {(client: Owner, will: object) => Promise<void>} putWill
  * @property {(client: Owner & { brokerId: string }) => Promise<unknown>} delWill
  * @property {(client: Owner, packet: Packet) => Promise<void>} incomingStorePacket
@@ -20,6 +22,8 @@ import { addTopic, RESERVED_ID, STAMP, topicsOf } from "./stored-topics.js";
  * @property {(client: Owner, packet: Packet) => Promise<void>} outgoingUpdate
  * @property {(client: Owner, packet: Packet) => Promise<unknown>} outgoingClearMessageId
  */
+
+export const replaced = () => new Error("another broker has replaced the session");
 
 /** @param {string} broker */
 const topicOf = (broker) => `${RESERVED_ID}/${encodeURIComponent(broker)}`;

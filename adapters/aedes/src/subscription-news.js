@@ -13,11 +13,12 @@ const PATIENCE_MS = 1000;
 
 /**
  * The brokers of a shared store queue messages by their own copies of the subscriptions, which follow broadcasts. This keeps a late
- * broadcast of a session's end from the subscriptions of the next session.
+ * broadcast of a session's end from the subscriptions of the next session. In doubt a copy keeps a subscription, since Redis queues
+ * nothing for one that has ended.
  */
 export class SubscriptionNews {
   #broker;
-  /** The topics of each session whose stamp this broker has heard of, with that stamp. @type {Map<string, Set<string>>} */
+  /** Each session whose stamp this broker has heard of. @type {Map<string, { stamp: string, topics: Set<string> }>} */
   #sessions = new Map();
 
   /** @param {Aedes} broker */
@@ -39,18 +40,20 @@ export class SubscriptionNews {
     /** @type {{ clientId: string, subs: { topic: string }[] }} */
     const { clientId, subs } = JSON.parse(`${packet.payload}`);
     const topics = subs.map(({ topic }) => topic);
-    const stamps = topics.filter((topic) => topic.startsWith(STAMP));
+    const stamp = topics.find((topic) => topic.startsWith(STAMP));
     const known = this.#sessions.get(clientId);
-    if (!known) {
-      if (packet.topic === ADDED && stamps.length > 0) this.#sessions.set(clientId, new Set(topics));
-    } else if (packet.topic === ADDED) {
-      topics.forEach((topic) => known.add(topic));
-    } else if (stamps.some((stamp) => known.has(stamp))) {
+    if (packet.topic === ADDED) {
+      if (stamp) this.#sessions.set(clientId, { stamp, topics: known?.topics ?? new Set() });
+      topics.forEach((topic) => topic === stamp || this.#sessions.get(clientId)?.topics.add(topic));
+    } else if (!known || topics.includes(known.stamp)) {
       this.#sessions.delete(clientId);
-    } else if (topics.includes(END)) {
-      packet.payload = JSON.stringify({ clientId, subs: subs.filter(({ topic }) => !known.has(topic)) });
+    } else if (topics.includes(END) && Buffer.isBuffer(packet.payload)) {
+      // Some emitters give each listener its own packet, with the same buffer.
+      packet.payload
+        .fill(" ")
+        .write(JSON.stringify({ clientId, subs: subs.filter(({ topic }) => !known.topics.has(topic)) }));
     } else {
-      topics.forEach((topic) => known.delete(topic));
+      topics.forEach((topic) => known.topics.delete(topic));
     }
   }
 
@@ -76,7 +79,7 @@ export class SubscriptionNews {
    * @param {string[]} topics
    */
   #tell(topic, clientId, topics) {
-    const payload = JSON.stringify({ clientId, subs: topics.map((each) => ({ topic: each, qos: 0 })) });
+    const payload = Buffer.from(JSON.stringify({ clientId, subs: topics.map((each) => ({ topic: each, qos: 0 })) }));
     return new Promise((resolve, reject) => {
       const timeout = setTimeout(resolve, PATIENCE_MS).unref();
       this.#broker.publish({ cmd: "publish", topic, payload, qos: 0, dup: false, retain: false }, (error) => {
