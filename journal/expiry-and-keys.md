@@ -34,7 +34,7 @@ Any final failure is looked up before it is believed, since a request that has r
 
 A transaction cannot know its version, and a retry must not get a later one, which would outrank the claims that followed. The version is noted by a second transaction. If that
 never came, the retry of a memory request watches the record from a version just before it, and the first change has the answer. If the history has moved on as well, the answer is `unknown_outcome`.
-Closing that gap would mean patching the row as positions are taken, on the path of every commit.
+Since 0.7.0 the lock manager [writes the version into the record](bugs/an-unnoted-version-leaves-the-history.md) as it takes the position, so only older nodes leave that gap.
 
 A disk record outlives a reset, and the history does not.
 

@@ -1,7 +1,8 @@
-# A keyed repeat ends unknown if its version was never noted (open)
+# A keyed repeat ended unknown if its version was never noted
 
 - **Found by** a review.
-- **How it shows.** A keyed request writes only memory tables, and its caller dies before it has the answer. Once the commit has left the nodes' history, a repeat gets `unknown_outcome`. The message says that it has committed, and it does not run again.
-- **Cause.** A worker learns a transaction's position only after its rows are written, so the caller notes the version in a second transaction.
-- **What a fix needs.** The worker would patch the record in the table and in its batch as it places that batch, or the lock manager would keep the keys itself. Neither was tried. A later version will not do, since the caller may have died after passing the true one on.
-- **Test.** `KeyedCallTest.aRepeatIsAnsweredThoughItsFirstCallerDiedLongBefore`, which is expected to fail.
+- **How it showed.** A keyed request wrote only memory tables, and its caller died before it had the answer. Once the commit had left the nodes' history, a repeat got `unknown_outcome`.
+- **Cause.** A worker learnt a transaction's position only after its rows were written, so the caller noted the version in a second transaction.
+- **Fix.** A keyed commit takes its position at once. While it still holds its latches, the worker writes the version into the record, in the table and in the log's entry. The row is the one that the note gave, so no format changes. Clients still send the note, since they cannot tell a lock manager of 0.6.0.
+- **Cost.** Each keyed memory write puts its record twice, and takes a position by itself, not with up to seven other calls.
+- **Tests.** In `KeyedCallTest`: `aRepeatIsAnsweredThoughItsFirstCallerDiedLongBefore` and `aRecordInMemoryHasItsVersionFromItsOwnCommit`.

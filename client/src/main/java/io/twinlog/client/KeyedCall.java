@@ -77,8 +77,8 @@ public final class KeyedCall {
     }
 
     /**
-     * Wait for this before closing the client straight after an answer. Otherwise a later asking can be answered only while the
-     * commit is in the nodes' recent history.
+     * Wait for this before closing the client straight after an answer. Otherwise nodes of release 0.6 can answer a later asking
+     * only while the commit is in their recent history.
      */
     public CompletableFuture<Boolean> noted() {
         return noted;
@@ -197,7 +197,8 @@ public final class KeyedCall {
     }
 
     /**
-     * A transaction cannot know its own version, so that is noted afterwards. On disk the nodes have written it already, but a reset
+     * A lock manager of release 0.6 leaves a record in memory without its version, so that is noted afterwards.
+     * On disk the nodes have written it already, but a reset
      * changes it until the commit is settled. A note in the same epoch comes after that, so the answer waits for the note.
      *
      * @param isSettled from feature level 5, the lock manager's own answer has waited for that

@@ -7,12 +7,14 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.transactions.admission.AdmissionQueue;
 import io.twinlog.transactions.commit.Batch;
 import io.twinlog.transactions.commit.Tail;
+import io.twinlog.transactions.execute.DirectWorkspace;
 import io.twinlog.transactions.locks.LockOwner;
 import io.twinlog.transactions.locks.LockTable;
 import io.twinlog.transactions.state.MemoryState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +73,15 @@ final class Answers implements Batch.Holder {
         add(call, null);
     }
 
+    /** Keeps what the run wrote. A keyed request takes its position at once, so that nobody sees its record without it. */
+    void addCommit(Call call, DirectWorkspace run, ByteSink result, Tail tail) {
+        long clientId = Objects.requireNonNull(call.binding).clientId();
+        addDone(call, run.commit(clientId, call.encoded.sequence(), result), result);
+        if (run.awaitsVersion()) {
+            place(tail, run::noteVersion);
+        }
+    }
+
     /** Its locks must stay until it has its position, or a writer of a row that it read could come before it. */
     void releaseOncePlaced(LockTable locks, LockOwner owner) {
         afterPlacing.add(() -> locks.release(owner));
@@ -119,8 +130,12 @@ final class Answers implements Batch.Holder {
 
     /** Gives the answers since the last call their positions. The latches of their calls must still be held. */
     void place(Tail tail) {
+        place(tail, _ -> {});
+    }
+
+    private void place(Tail tail, LongConsumer amend) {
         if (placed < count || !diskCommits.isEmpty()) {
-            long before = tail.place(batch, unplacedCommits, count - placed);
+            long before = tail.place(batch, unplacedCommits, count - placed, amend);
             for (; placed < count; placed++) {
                 positions[placed] += before;
             }

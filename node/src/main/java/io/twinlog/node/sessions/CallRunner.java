@@ -398,7 +398,7 @@ final class CallRunner {
             return tools.writing.finish(call, locking, result, answers, nowNanos);
         } else if (workspace instanceof DirectWorkspace direct && call.binding != null) {
             tools.writing.manager.room().checkCommit(direct, call.record(), result.size());
-            answers.addDone(call, direct.commit(call.binding.clientId(), call.encoded.sequence(), result), result);
+            answers.addCommit(call, direct, result, tools.writing.manager.tail());
         } else {
             answers.addDone(call, false, result);
         }

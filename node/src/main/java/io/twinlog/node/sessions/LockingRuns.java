@@ -194,10 +194,7 @@ final class LockingRuns {
             answers.releaseOncePlaced(manager.locks(), transaction.handOver());
             call.transaction = null;
         }
-        answers.addDone(
-                call,
-                direct.commit(Objects.requireNonNull(call.binding).clientId(), call.encoded.sequence(), result),
-                result);
+        answers.addCommit(call, direct, result, manager.tail());
         return true;
     }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -59,7 +60,13 @@ public final class Tail {
 
     /** On a worker that still holds the group's latches. Returns the position before the group. */
     public long place(Batch batch, int commits, int answers) {
+        return place(batch, commits, answers, _ -> {});
+    }
+
+    /** @param amend gets the position of the group's last commit, and may still change that commit's record */
+    public long place(Batch batch, int commits, int answers, LongConsumer amend) {
         long before = commits == 0 ? position.get(POSITION) : position.getAndAdd(POSITION, commits);
+        amend.accept(before + commits);
         batch.endGroup(before, commits, answers);
         return before;
     }

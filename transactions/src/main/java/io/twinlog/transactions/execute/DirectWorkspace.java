@@ -5,6 +5,7 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Version;
 import io.twinlog.storage.memory.MemoryTable;
 import io.twinlog.storage.memory.RowKey;
 import io.twinlog.storage.memory.RowVisitor;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DirectWorkspace extends WritingWorkspace {
     private static final int REMEMBERED_LEASES = 4096;
+    private static final int NO_KEY_RECORD = -1;
 
     private final LockTable.Probe probe;
 
@@ -47,6 +49,9 @@ public final class DirectWorkspace extends WritingWorkspace {
     private int recordStart;
     private int writesStart;
     private int undoStart;
+
+    /** Where in {@link #records} the run wrote the record of a keyed request that lacks its version. */
+    private int keyRecordStart = NO_KEY_RECORD;
 
     /** The owners of the leases that were found open since any lease last changed, by number. */
     private final Long2ObjectHashMap<String> openLeases = new Long2ObjectHashMap<>();
@@ -93,6 +98,7 @@ public final class DirectWorkspace extends WritingWorkspace {
     void begin() {
         super.begin();
         blocker = null;
+        keyRecordStart = NO_KEY_RECORD;
         ranWriteStep = false;
         writeCount = 0;
         writeBytes = 0;
@@ -144,8 +150,12 @@ public final class DirectWorkspace extends WritingWorkspace {
             recordStart = records.size();
             writesStart = MemoryEntry.beginCommit(records);
         }
+        int writeStart = records.size();
         Writes.appendMemory(records, table.id(), key, bytes, valueLength);
         countWrite(table, key.length(), valueLength, oldLength);
+        if (keepsRecord && keyRecords.isTable(table)) {
+            keyRecordStart = keyRecords.takesVersion(bytes, valueLength) ? writeStart : NO_KEY_RECORD;
+        }
         if (value != null) {
             keyRecords.compare(table, undo.array(), imageAt + Integer.BYTES, oldLength, bytes, valueLength);
         }
@@ -238,5 +248,26 @@ public final class DirectWorkspace extends WritingWorkspace {
             MemoryEntry.endCommit(records, start, clientId, sequence, result);
         }
         return hasWritten();
+    }
+
+    /** Whether the run that has just been committed is a keyed request, whose record needs {@link #noteVersion}. */
+    public boolean awaitsVersion() {
+        return keyRecordStart != NO_KEY_RECORD;
+    }
+
+    /** Writes it into the table and into the log's record alike. The run's latches must still be held. */
+    public void noteVersion(long position) {
+        ByteSource rest = new ByteSource(records.copy(keyRecordStart, records.size() - keyRecordStart));
+        Writes write = new Writes(rest);
+        var _ = write.next();
+        RowKey key = new RowKey(write.key());
+        byte[] row = KeyRecords.withVersion(write, new Version(state.epoch(), position));
+        // Only an index of the answers could need another latch. The caller's own note is then left.
+        if (tables.write(access, write.tableId(), key, row, 0, row.length, new ByteSink()) != TableAccess.BUSY) {
+            records.truncate(keyRecordStart);
+            Writes.appendMemory(records, write.tableId(), key, row, row.length);
+            MemoryEntry.growWrites(records, writesStart, records.size() - keyRecordStart - rest.position());
+            records.writeRaw(rest.array(), rest.position(), rest.remaining());
+        }
     }
 }

@@ -1,12 +1,15 @@
 package io.twinlog.transactions.execute;
 
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.TableRef;
+import io.twinlog.transactions.state.Writes;
 import java.util.List;
 
 /** What a run adds to the records of keyed requests in memory, which have a share of their own in the tables' {@link MemoryQuota}. */
@@ -21,6 +24,8 @@ final class KeyRecords {
     private Schema knownSchema = Schema.EMPTY;
     /** The table's id and those of its indexes. */
     private int[] ids = {};
+
+    private boolean hasItsOwnColumns;
 
     private long growthBytes;
     // How many records have come to wait for their answer, and how many have got it.
@@ -52,6 +57,11 @@ final class KeyRecords {
                     .flatMap(records -> TableRef.allOf(new Schema(0, 0, List.of(records))).stream())
                     .mapToInt(TableRef::id)
                     .toArray();
+            hasItsOwnColumns = knownSchema
+                    .find(KeyedRequests.IN_MEMORY.name())
+                    .filter(records -> records.definition().equals(KeyedRequests.IN_MEMORY)
+                            && records.slotOf("answer") == records.keyColumns() + ANSWER)
+                    .isPresent();
         }
         for (int id : ids) {
             if (id == table.id()) {
@@ -64,12 +74,34 @@ final class KeyRecords {
 
     /** Follows {@link #count} for a write that leaves a row. */
     void compare(TableRef table, byte[] old, int oldAt, int oldLength, byte[] row, int length) {
-        if (ids.length > 0 && ids[0] == table.id()) {
+        if (isTable(table)) {
             boolean waited = awaitsAnswer(old, oldAt, oldLength);
             boolean waits = awaitsAnswer(row, 0, length);
             opened += waits && !waited ? 1 : 0;
             answered += waited && !waits ? 1 : 0;
         }
+    }
+
+    /** Follows {@link #count}. */
+    boolean isTable(TableRef table) {
+        return ids.length > 0 && ids[0] == table.id();
+    }
+
+    boolean takesVersion(byte[] row, int length) {
+        return hasItsOwnColumns
+                && awaitsAnswer(row, 0, length)
+                && StoredRow.columnStartIfAny(row, 0, length, ANSWER) >= 0;
+    }
+
+    /** The row of a write that {@link #takesVersion}, with that as its answer. */
+    static byte[] withVersion(Writes write, Version version) {
+        int start = write.valueOffset();
+        int answer = StoredRow.columnStart(write.array(), start, ANSWER);
+        int next = Values.end(write.array(), answer);
+        ByteSink row = new ByteSink().writeRaw(write.array(), start, answer - start);
+        Values.write(Value.of(version.toString()), row);
+        return row.writeRaw(write.array(), next, start + write.valueLength() - next)
+                .toByteArray();
     }
 
     private static boolean awaitsAnswer(byte[] row, int at, int length) {

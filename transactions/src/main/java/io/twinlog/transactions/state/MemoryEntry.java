@@ -96,6 +96,12 @@ public final class MemoryEntry {
         out.writeLong(clientId).writeVarLong(sequence).writeBytes(result.array(), 0, result.size());
     }
 
+    /** For a commit that has been ended, and whose writes then became longer. */
+    public static void growWrites(ByteSink out, int writesStart, int bytes) {
+        int lengthAt = writesStart - Integer.BYTES;
+        out.setInt(lengthAt, new ByteSource(out.array(), lengthAt, Integer.BYTES).readInt() + bytes);
+    }
+
     public static void publish(ByteSink out, long diskIndex, long settledThrough, DiskCommand.Commit commit) {
         if (commit.time().wallMillis() == 0) {
             out.writeByte(Kind.PUBLISH.ordinal());

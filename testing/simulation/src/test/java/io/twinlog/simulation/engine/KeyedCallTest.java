@@ -10,7 +10,6 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.KeyedCall;
 import io.twinlog.client.Prepared;
@@ -28,10 +27,12 @@ import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.TableChange;
+import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.simulation.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -136,7 +137,19 @@ class KeyedCallTest extends EngineScenario {
         Version version = await(seen);
         process.kill();
         cluster.network().heal();
+        if (table.equals(MEMORY)) {
+            eraseVersionOfClaim(owner);
+        }
         return version;
+    }
+
+    /** Leaves the record as a lock manager of release 0.6 writes it. */
+    private void eraseVersionOfClaim(long owner) {
+        run(steps -> steps.update(
+                KeyedRequests.IN_MEMORY.name(),
+                with("key", "claim-" + owner)
+                        .and(KeyedRequests.CALLER, Expression.Context.CALLER)
+                        .and("answer", Value.NULL)));
     }
 
     @Test
@@ -412,6 +425,7 @@ class KeyedCallTest extends EngineScenario {
                 .forEach(socket -> socket.otherEnd().stall(100 * MILLISECOND));
         CompletableFuture<Result> first = claim(slow, MEMORY, 2);
         cluster.runFor(10 * MILLISECOND);
+        eraseVersionOfClaim(2);
         assertSame(await(claim(db, MEMORY, 2)), await(first));
     }
 
@@ -566,7 +580,6 @@ class KeyedCallTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "an-unnoted-version-leaves-the-history", failsWith = "its version cannot be found")
     void aRepeatIsAnsweredThoughItsFirstCallerDiedLongBefore() {
         await(claim(db, MEMORY, 1));
         cluster.runFor(SECOND);
@@ -581,5 +594,27 @@ class KeyedCallTest extends EngineScenario {
         }
 
         assertThatCode(() -> await(claim(db, MEMORY, 2))).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aRecordInMemoryHasItsVersionFromItsOwnCommit() {
+        await(claim(db, MEMORY, 0));
+        List<WatchEvent.Change> inserts = new ArrayList<>();
+        await(db.watchAsync(KeyedRequests.IN_MEMORY.name(), List.of(), null, event -> {
+            if (event instanceof WatchEvent.Changes batch) {
+                batch.changes().stream().filter(change -> change.oldRow() == null).forEach(inserts::add);
+            }
+        }));
+        List<Twinlog> clients = many(8, _ -> cluster.connect());
+
+        await(allOf(many(400, call -> call % 3 == 0
+                ? increment(clients.get(call % 8), "other" + call, MEMORY)
+                : keyed(clients.get(call % 8), "key" + call, steps -> steps.put(MEMORY, row("id" + call % 20, call))))));
+        cluster.runFor(SECOND);
+
+        assertThat(inserts)
+                .hasSize(266)
+                .allSatisfy(change -> assertThat(change.newRow().value("answer"))
+                        .isEqualTo(Value.of(change.version().toString())));
     }
 }
