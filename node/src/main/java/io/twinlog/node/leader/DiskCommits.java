@@ -106,6 +106,7 @@ final class DiskCommits implements DiskCommitQueue {
     private long yieldedNanos = Long.MAX_VALUE;
 
     private boolean keepsFormerTables;
+    private boolean keepsThemThroughEras;
     private volatile String trouble = "";
 
     DiskCommits(EngineContext context, long registration, Sequencer sequencer, LockTable locks, MemoryQuota room) {
@@ -123,6 +124,7 @@ final class DiskCommits implements DiskCommitQueue {
         this.sequencer = sequencer;
         this.locks = locks;
         this.keepsFormerTables = context.disk().keepsFormerTables();
+        this.keepsThemThroughEras = context.disk().keepsFormerTablesThroughEras();
         this.publishedThrough = context.memory().tail().publishedDiskIndex();
     }
 
@@ -264,9 +266,11 @@ final class DiskCommits implements DiskCommitQueue {
             gatheredBytes = 0;
             urgent = false;
             settler.settlePublished();
-            if (!keepsFormerTables) {
+            boolean throughEras = context.logs().featureLevel() >= FeatureLevel.RELEASE_0_7;
+            if (!keepsFormerTables || (throughEras && !keepsThemThroughEras)) {
                 keepsFormerTables = true;
-                context.logs().proposeDisk(new DiskCommand.KeepFormerTables(registration).encode());
+                keepsThemThroughEras = throughEras;
+                context.logs().proposeDisk(new DiskCommand.KeepFormerTables(registration, throughEras).encode());
             }
         }
         while (!toPropose.isEmpty()) {

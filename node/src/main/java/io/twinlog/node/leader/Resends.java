@@ -100,7 +100,7 @@ final class Resends implements ResentCall.Judge {
         MemoryState memory = context.memory();
         return version.epoch() == memory.epoch() && memory.pastTables().reaches(version.position())
                 ? Optional.of(memory.pastTables().at(version.position(), ids, memory.schema()))
-                : context.disk().tablesAt(version, ids);
+                : context.disk().tablesOfOutcome(version, ids);
     }
 
     /** The session in which the call was first sent is gone, and its memory outcomes with it. */

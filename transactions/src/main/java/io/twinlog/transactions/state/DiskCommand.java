@@ -17,6 +17,7 @@ public sealed interface DiskCommand {
     int KEEP_FORMER_TABLES = 4;
     int TIMED_COMMIT = 5;
     int TEND_CHANGE_LOG = 6;
+    int KEEP_FORMER_TABLES_THROUGH_ERAS = 7;
 
     long registration();
 
@@ -59,8 +60,12 @@ public sealed interface DiskCommand {
     /** From feature level 4. */
     record Time(long registration, StoredTime time) implements DiskCommand {}
 
-    /** From feature level 4. From here on the table store keeps the definitions that tables have had. */
-    record KeepFormerTables(long registration) implements DiskCommand {}
+    /**
+     * From feature level 4. From here on the table store keeps the definitions that tables have had.
+     *
+     * @param throughEras from level 6
+     */
+    record KeepFormerTables(long registration, boolean throughEras) implements DiskCommand {}
 
     /**
      * From feature level 5. Begins the {@link ChangeLog} after {@code trustedAfter}, or changes its outline.
@@ -93,7 +98,7 @@ public sealed interface DiskCommand {
                 return out.writeVarLong(commit.writes().length).toByteArrayWith(commit.writes());
             }
             case Time stored -> stored.time().write(out.writeByte(TIME));
-            case KeepFormerTables _ -> out.writeByte(KEEP_FORMER_TABLES);
+            case KeepFormerTables keep -> out.writeByte(keep.throughEras() ? KEEP_FORMER_TABLES_THROUGH_ERAS : KEEP_FORMER_TABLES);
             case TendChangeLog tend -> {
                 tend.trustedAfter().write(out.writeByte(TEND_CHANGE_LOG).writeVarLong(tend.nowMillis()));
                 tend.backups()
@@ -132,7 +137,8 @@ public sealed interface DiskCommand {
                         BackupProgress.read(in),
                         in.readLong());
             case TIME -> new Time(registration, StoredTime.read(in));
-            case KEEP_FORMER_TABLES -> new KeepFormerTables(registration);
+            case KEEP_FORMER_TABLES -> new KeepFormerTables(registration, false);
+            case KEEP_FORMER_TABLES_THROUGH_ERAS -> new KeepFormerTables(registration, true);
             case SETTLE ->
                 new Settle(
                         registration,

@@ -130,8 +130,17 @@ public final class DiskState implements DiskMachine {
         return formers.areKept();
     }
 
-    /** The tables with the names that they had at this version, if the table store knows those. */
+    public boolean keepsFormerTablesThroughEras() {
+        return formers.areKeptThroughEras();
+    }
+
+    /** The tables with the names that they had at a client's version, if the table store knows those. */
     public Optional<List<Table>> tablesAt(Version at, List<Integer> tableIds) {
+        return formers.mayBeOfAnotherHistory(at) ? Optional.empty() : tablesOfOutcome(at, tableIds);
+    }
+
+    /** The same for the version of an outcome that this history has kept. */
+    public Optional<List<Table>> tablesOfOutcome(Version at, List<Integer> tableIds) {
         return formers.at(at, tableIds, epoch, schema.get());
     }
 
@@ -257,7 +266,7 @@ public final class DiskState implements DiskMachine {
                 writeHead(effects);
             }
             case DiskCommand.Time stored when current -> storeTime(stored.time(), effects);
-            case DiskCommand.KeepFormerTables _ when current -> formers.beginKeeping(effects);
+            case DiskCommand.KeepFormerTables keep when current -> formers.beginKeeping(keep.throughEras(), effects);
             case DiskCommand.TendChangeLog order
             when current -> {
                 changeLog.tend(order, this, effects);
@@ -333,8 +342,7 @@ public final class DiskState implements DiskMachine {
         schema.apply(new SchemaChange.Edit(jump, ""), new Version(number, 0), effects);
         // A client may hold a version of the history that was given up.
         changeLog = changeLog.erase(effects);
-        formers.erase(effects);
-        formers = new FormerTables();
+        formers = formers.inEra(number, effects);
         if (CredentialHold.put(before, "era-" + number, effects)) {
             // It counts as a commit, so that no node reads the credentials from a store that lacks the row.
             settledThrough = index;

@@ -60,7 +60,9 @@ final class FormerTables {
 
     private Version lastChange = Version.ZERO;
 
-    /** Each table's columns are known from here on, or from its entry in {@link #forgottenChanges}. */
+    private boolean throughEras;
+
+    /** Each table's columns are known from here on, or from a later entry in {@link #forgottenChanges}. No era began since. */
     private Version columnsKnownFrom = Version.ZERO;
 
     /** By a table's id, the last change of its columns whose definition has gone. */
@@ -68,6 +70,15 @@ final class FormerTables {
 
     boolean areKept() {
         return knownFrom != null;
+    }
+
+    boolean areKeptThroughEras() {
+        return throughEras;
+    }
+
+    /** A history that an era gave up may have given out such a version. */
+    boolean mayBeOfAnotherHistory(Version version) {
+        return version.compareTo(columnsKnownFrom) < 0;
     }
 
     /** @param key what follows its kind */
@@ -78,24 +89,31 @@ final class FormerTables {
             knownFrom = Version.read(value);
             lastChange = Version.read(value);
             columnsKnownFrom = value.hasRemaining() ? Version.read(value) : knownFrom;
-            while (value.hasRemaining()) {
+            while (value.remaining() > 1) {
                 forgottenChanges.put(value.readVarInt(), Version.read(value));
             }
+            throughEras = value.hasRemaining();
         }
     }
 
-    void beginKeeping(WriteBatch effects) {
-        if (knownFrom == null) {
-            writeHead(Version.ZERO, effects);
+    void beginKeeping(boolean alsoThroughEras, WriteBatch effects) {
+        if (knownFrom == null || alsoThroughEras) {
+            throughEras = alsoThroughEras;
+            writeHead(Objects.requireNonNullElse(knownFrom, Version.ZERO), effects);
         }
     }
 
-    /** Deletes all that is stored. The object must not be used again. */
-    void erase(WriteBatch effects) {
-        if (knownFrom != null) {
+    /** Returns what takes this object's place. */
+    FormerTables inEra(long number, WriteBatch effects) {
+        if (throughEras) {
+            columnsKnownFrom = new Version(number, 0);
+            writeHead(Objects.requireNonNull(knownFrom), effects);
+            return this;
+        } else if (knownFrom != null) {
             formers.forEach(former -> effects.delete(former.key()));
             effects.delete(DiskKeys.state(DiskKeys.FORMER).toByteArray());
         }
+        return new FormerTables();
     }
 
     void onSettled(Version version, WriteBatch effects) {
@@ -163,6 +181,7 @@ final class FormerTables {
         if (settled.identities().isUnchangedSince(tableId, version)) {
             return settled.withId(tableId);
         } else if (knownFrom == null
+                || mayBeOfAnotherHistory(version)
                 || version.compareTo(forgottenChanges.getOrDefault(tableId, columnsKnownFrom)) < 0) {
             return null;
         }
@@ -190,6 +209,9 @@ final class FormerTables {
         lastChange.write(head);
         columnsKnownFrom.write(head);
         forgottenChanges.forEach((id, version) -> version.write(head.writeVarLong(id)));
+        if (throughEras) {
+            head.writeBoolean(true);
+        }
         effects.put(DiskKeys.state(DiskKeys.FORMER).toByteArray(), head.toByteArray());
     }
 

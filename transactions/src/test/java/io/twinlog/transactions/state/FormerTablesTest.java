@@ -39,7 +39,7 @@ class FormerTablesTest {
 
     @Test
     void eachVersionHasTheNamesOfItsTime() {
-        apply(new DiskCommand.KeepFormerTables(1));
+        apply(new DiskCommand.KeepFormerTables(1, false));
         commit("a");
         commit("b");
         commit("c");
@@ -59,7 +59,7 @@ class FormerTablesTest {
         commit("b");
         settle(10L, 20L);
         assertThat(store.keySet()).noneMatch(key -> key[1] == DiskKeys.FORMER);
-        apply(new DiskCommand.KeepFormerTables(1));
+        apply(new DiskCommand.KeepFormerTables(1, false));
         commit(null);
         settle(30L);
         reset(2);
@@ -70,7 +70,7 @@ class FormerTablesTest {
 
     @Test
     void aChangeThatAResetMovedMayHaveComeBeforeAnyPositionThatWasNotSettled() {
-        apply(new DiskCommand.KeepFormerTables(1));
+        apply(new DiskCommand.KeepFormerTables(1, false));
         commit("a");
         commit(null);
         settle(10L, 20L);
@@ -87,7 +87,7 @@ class FormerTablesTest {
 
     @Test
     void aDefinitionGoesWithTheLastOutcomeBeforeItsChange() {
-        apply(new DiskCommand.KeepFormerTables(1));
+        apply(new DiskCommand.KeepFormerTables(1, false));
         List<CallId> calls = Stream.of("a", "b", "c")
                 .map(name -> new CallId(1, commit(name) - 1))
                 .toList();
@@ -104,7 +104,7 @@ class FormerTablesTest {
 
     @Test
     void theOldestAreForgotten() {
-        apply(new DiskCommand.KeepFormerTables(1));
+        apply(new DiskCommand.KeepFormerTables(1, false));
         for (long position = 1; position <= 3000; position++) {
             commit("c" + position);
             settle(position);
@@ -116,7 +116,7 @@ class FormerTablesTest {
 
     @Test
     void anEraKnowsNothingOfVersionsThatAnotherHistoryMayHaveGivenOut() {
-        apply(new DiskCommand.KeepFormerTables(1));
+        apply(new DiskCommand.KeepFormerTables(1, false));
         commit("a");
         commit("b");
         settle(10L, 20L);
@@ -127,13 +127,37 @@ class FormerTablesTest {
         assertThat(nameAt(25)).isEmpty();
     }
 
+    @Test
+    void fromLevel6ItStillKnowsThoseOfItsOwnOutcomes() {
+        apply(new DiskCommand.KeepFormerTables(1, false));
+        commit("a");
+        commit("b");
+        settle(10L, 20L);
+        apply(new DiskCommand.KeepFormerTables(1, true));
+        reset(1000);
+        write(effects -> loaded().beginEra(++index, 1000, effects));
+
+        assertThat(nameAt(15)).isEmpty();
+        assertThat(nameAt(25)).isEmpty();
+        assertThat(loaded().tableOfCommit(new Version(1, 25), ID)).isNull();
+        assertThat(loaded().tablesOfOutcome(new Version(1, 10), List.of(ID)).map(FormerTablesTest::nameIn))
+                .contains("a");
+    }
+
     private Optional<String> nameAt(long position) {
+        return loaded().tablesAt(new Version(1, position), List.of(ID)).map(FormerTablesTest::nameIn);
+    }
+
+    private static String nameIn(List<Table> tables) {
+        return tables.getFirst().columnAt(0).name();
+    }
+
+    private DiskState loaded() {
         DiskState loaded = new DiskState();
         loaded.load(store.entrySet().stream()
                 .map(row -> new StoredRow(row.getKey(), row.getValue()))
                 .toList());
-        return loaded.tablesAt(new Version(1, position), List.of(ID))
-                .map(tables -> tables.getFirst().columnAt(0).name());
+        return loaded;
     }
 
     /** @param name null to leave the schema alone */

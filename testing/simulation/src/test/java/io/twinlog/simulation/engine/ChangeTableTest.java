@@ -13,7 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.bugs.KnownBug;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Mirror;
 import io.twinlog.client.Options;
@@ -473,13 +473,23 @@ class ChangeTableTest extends EngineScenario {
 
     @Test
     void norIsOneInANewEra() {
+        restartWith(3, FeatureLevel.RELEASE_0_6);
         Row row = answerLostBetweenTwoTrades(this::beginEra);
 
         assertThatThrownBy(() -> row.value("data")).hasMessageContaining("was changed");
     }
 
     @Test
-    @KnownBug(journal = "a-harmless-change-hides-a-late-row", failsWith = "was changed")
+    void fromLevel6ItHasTheRightOnesThere() {
+        Row row = answerLostBetweenTwoTrades(() -> {
+            cluster.runFor(SECOND);
+            beginEra();
+        });
+
+        assertThat(row.getLong("data")).isOne();
+    }
+
+    @Test
     void aLostAnswerIsReadInANewEraIfItsTableHasOnlyGainedAColumn() {
         Twinlog other = cluster.connect();
         await(increment(db, "a", DISK));
