@@ -6,4 +6,4 @@
 - **Fix.** The node also names the level in an empty file of the checkpoint, whose part has a checksum. That overrules a plain first line, and earlier releases ignore it.
 - **Cost.** About 30 bytes.
 - **Test.** `RestoreTest.aFlippedBitDoesNotRaiseLevelFour`
-- **What no reader can tell.** A backup that an earlier node served has no such file. With the flip, it has the very bytes that the command of 0.5.0 writes if the level rises during its backup, and that file must restore at level 5.
+- **What no reader can tell.** A backup that an earlier node served has no such file. With the flip, it has the very bytes that the command of 0.5.0 writes if the level rises during its backup, and that file must restore at level 5. `RestoreTest.norInABackupThatAnEarlierReleaseServed` is expected to fail.

@@ -6,4 +6,4 @@
 - **Fix.** The follower lists the full backups, and then catches up. Those that are still ahead are lost, and it stores their checksums in the last file's header. A restore passes them over. If over five are lost and the folder has changed since, it may refuse to choose.
 - **Cost.** The follower reads the start of each full backup once a second. Up to 25 bytes of the header, which 0.6.0 ignores.
 - **Tests.** `RestorePlanTest.norIsOneUnderAFastClock`. `SeededBackupTest` now checks the latest point under wrong clocks too.
-- **What no reader can tell.** If no follower of this release has run since the disks went back, the files are those of a history that was never lost.
+- **What no reader can tell.** If no follower of this release has run since the disks went back, the files are those of a history that was never lost. `RestorePlanTest.norIsOneThatNoFollowerHasSeen` is expected to fail.

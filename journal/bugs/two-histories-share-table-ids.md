@@ -18,3 +18,5 @@ That put them above the seconds since 2025, to which [an era's ids jump](h6-clie
 **Cost.** After a power cut, the id of a new table can take four bytes in each write, not two.
 
 **Limits.** Ids rise only where epochs do. Below level 4 they skip 1,000, since [the heap of 0.4.0 grows with the highest id](n19-table-ids-fill-the-heap.md).
+
+**Open** for tables made below level 5, whose format has no place for a history. `SecretSnapshotsTest.soItDoesBelowLevel5` is expected to fail.

@@ -1,5 +1,6 @@
 package io.twinlog.server.backup;
 
+import io.twinlog.bugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -590,6 +591,15 @@ class RestorePlanTest {
         assertThat(RestorePlan.of(folder, List.of(fullAfter(0, 0), lost, fullAfter(3, 0)), RestorePoint.LATEST)
                         .fullBackup())
                 .hasToString("full-3");
+    }
+
+    @Test
+    @KnownBug(journal = "a-lost-full-backup-under-a-fast-clock", failsWith = "the full backup that is restored")
+    void norIsOneThatNoFollowerHasSeen() throws IOException {
+        loseAFullBackup(DAY_MILLIS, List::of);
+        assertThat(RestorePlan.of(folder, List.of(fullAfter(0, 0), fullAfter(2, 0)), RestorePoint.LATEST).fullBackup())
+                .as("the full backup that is restored")
+                .hasToString("full-0");
     }
 
     /** The disks go back to the first commit, where the follower finds them in the hundredth second. */

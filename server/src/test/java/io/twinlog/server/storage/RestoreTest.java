@@ -1,5 +1,6 @@
 package io.twinlog.server.storage;
 
+import io.twinlog.bugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -105,7 +106,7 @@ class RestoreTest {
     private void assertRestoresAt(int level, Path file) throws IOException {
         restore(file);
         try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
-            assertThat(log.get("\0r")).contains(Character.toString(level));
+            assertThat(log.get("\0r")).as("the restored level").contains(Character.toString(level));
         }
     }
 
@@ -221,9 +222,22 @@ class RestoreTest {
     @Test
     void aFlippedBitDoesNotRaiseLevelFour() throws IOException {
         Path file = servedAt(FeatureLevel.RELEASE_0_5, FeatureLevel.RELEASE_0_5);
+        assertRestoresAt(FeatureLevel.RELEASE_0_5, withItsLevelFlipped(file));
+    }
+
+    @Test
+    @KnownBug(journal = "a-flipped-bit-raises-an-old-backups-level", failsWith = "the restored level")
+    void norInABackupThatAnEarlierReleaseServed() throws IOException {
+        Path file = folder.resolve("old");
+        BackupFile.write(
+                file, FeatureLevel.RELEASE_0_5, number -> number < parts.size() ? parts.get(number) : new byte[0]);
+        assertRestoresAt(FeatureLevel.RELEASE_0_5, withItsLevelFlipped(file));
+    }
+
+    private static Path withItsLevelFlipped(Path file) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         bytes[LINE_OF_THE_OLD_COMMAND.indexOf('5')] ^= 1;
-        assertRestoresAt(FeatureLevel.RELEASE_0_5, Files.write(file, bytes));
+        return Files.write(file, bytes);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.twinlog.simulation;
 
+import io.twinlog.bugs.KnownBug;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
@@ -46,6 +47,31 @@ class OldMachinesTest {
                 .isEqualTo(2);
         assertThat(read("a", MEMORY)).isEqualTo(2);
         cluster.awaitReady(cluster.nodes());
+    }
+
+    @Test
+    @KnownBug(journal = "restored-founder-overrules-the-majority", failsWith = "the epochs that are served")
+    void soDoesOneThatHasChangedItsSeatsToo() {
+        SimulatedNode founder = growAndPutTheFounderBack(1);
+        List<SimulatedNode> intact = cluster.nodesExcept(List.of(founder));
+        SimulatedNode joiner = cluster.addJoiner(List.of(founder));
+        List<SimulatedNode> fork = List.of(founder, joiner);
+        cluster.heal();
+        cluster.isolate(intact);
+        OldCopies.startRestored(founder);
+        cluster.awaitReady(List.of(founder));
+        joiner.start();
+        assertThat(cluster.await(cluster.changeSeats(founder, fork)).done()).isTrue();
+
+        cluster.heal();
+        ForksTest.runAndRestartThoseThatExit(cluster, fork);
+
+        assertThat(cluster.nodes().stream()
+                        .filter(SimulatedNode::ready)
+                        .map(node -> node.node().cluster().status().epoch())
+                        .distinct())
+                .as("the epochs that are served")
+                .hasSize(1);
     }
 
     @ParameterizedTest

@@ -1,5 +1,10 @@
 package io.twinlog.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import io.twinlog.node.leader.EngineSettings;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.bugs.KnownBug;
 import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
@@ -170,6 +175,20 @@ class SecretSnapshotsTest {
     @Test
     void afterAnEraTheyShareOneButAListingTellsTheTablesApart() {
         startAndTakeSnapshots(3);
+        Scan next = listingOfALostTableWhoseIdIsUsedAgain();
+        assertThatThrownBy(() -> cluster.await(db.reads().scanAsync(next))).hasMessageContaining("made again");
+    }
+
+    @Test
+    @KnownBug(journal = "two-histories-share-table-ids", failsWith = "the next page")
+    void soItDoesBelowLevel5() {
+        takeSnapshots(SimulatedCluster.start(
+                1, 3, settings -> new NodeSettings(settings.withHighestLevel(FeatureLevel.RELEASE_0_5), EngineSettings.DEFAULT)));
+        Scan next = listingOfALostTableWhoseIdIsUsedAgain();
+        assertThatCode(() -> cluster.await(db.reads().scanAsync(next))).as("the next page").hasMessageContaining("made again");
+    }
+
+    private Scan listingOfALostTableWhoseIdIsUsedAgain() {
         beginEra();
         snapshots = all.stream().map(OldCopies::take).toList();
         all.forEach(node -> node.host().jumpWallClock(3_600_000));
@@ -181,7 +200,7 @@ class SecretSnapshotsTest {
         bootFromTheSnapshots();
 
         assertThat(createAndFill("late")).isEqualTo(lostId);
-        assertThatThrownBy(() -> cluster.await(db.reads().scanAsync(next))).hasMessageContaining("made again");
+        return next;
     }
 
     private int createAndFill(String table) {
@@ -252,7 +271,11 @@ class SecretSnapshotsTest {
     }
 
     private void startAndTakeSnapshots(int seats) {
-        cluster = SimulatedCluster.start(1, seats);
+        takeSnapshots(SimulatedCluster.start(1, seats));
+    }
+
+    private void takeSnapshots(SimulatedCluster started) {
+        cluster = started;
         all = cluster.nodes();
         db = connectAndCreateTables(cluster);
         cluster.await(increment(db, "a", DISK));

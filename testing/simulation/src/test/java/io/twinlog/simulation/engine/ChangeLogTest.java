@@ -688,6 +688,19 @@ class ChangeLogTest extends EngineScenario {
     }
 
     @Test
+    @KnownBug(journal = "a-forgotten-drop-is-assumed", failsWith = "Ended")
+    void norDoTheyBelowLevel6() {
+        restartWith(3, FeatureLevel.RELEASE_0_6);
+        Version start = write("before", DISK);
+        makeAndDrop(257, 0);
+        create(counters(diskTable(OTHER)));
+        cluster.runFor(2 * KEPT_SECONDS * SECOND);
+        reset();
+
+        assertThat(watch(db, start, OTHER).words()).containsExactly("Gap", "Reset");
+    }
+
+    @Test
     void aDropThatLevel5ForgotIsNotHidden() {
         restartWith(3, FeatureLevel.RELEASE_0_6);
         Version start = write("before", DISK);

@@ -67,6 +67,18 @@ class DropsAndBackupsTest extends EngineScenario {
         assertThat(readAs("caller one", start, dropped)).hasSize(2);
     }
 
+    @Test
+    @KnownBug(journal = "a-stopped-follower-keeps-dropped-values-readable", failsWith = "what another credential reads")
+    void norDoesItBelowLevel6() {
+        restartWith(3, FeatureLevel.RELEASE_0_6);
+        Version start = await(increment(db, "a", DISK)).version();
+        report(BackupProgress.UNNAMED, start);
+        run(steps -> steps.put(DISK, id("secret").and("data", new byte[] {42})));
+        Version dropped = await(db.tables().changeAsync(DISK, TableChange.NONE.drop("data")));
+        cluster.runFor(SECOND);
+        assertThat(readAs("caller two", start, dropped)).as("what another credential reads").isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aDroppedColumnCutsNoHoleInAFollowerThatSharesItsId(boolean isNamed) {
