@@ -1,7 +1,8 @@
-# A late row cannot be read after a harmless change of its table (open)
+# A row of an answer that was lost before an era could not be read
 
 - **Found by** a review of [an earlier fix](s9-late-names-that-no-node-gives.md).
-- **How it showed.** A committed call's answer is lost, its table gains a column, and an era begins. Reading the row then throws.
-- **Cause.** A table's revision does not say whether any name has passed to another column, and no node has the former definition.
-- **Fix.** None, and none was tried. A second revision, of the last rename or drop, would tell the harmless changes apart.
-- **Test.** `ChangeTableTest.aLostAnswerIsReadInANewEraIfItsTableHasOnlyGainedAColumn`, which is expected to fail.
+- **How it showed.** A committed call's answer was lost, its table gained a column, and an era began. Reading the row then threw.
+- **Cause.** An era erased the former definitions, since a client might ask for them by a version of the history that was given up. But it kept the outcomes.
+- **Fix.** From feature level 6 it keeps both. The lock manager uses the older definitions for the outcomes that it holds, which are of its own history. Clients still cannot ask for them.
+- **Cost.** One entry of the disk log, with the first disk commit at level 6.
+- **Tests.** In `ChangeTableTest`: `aLostAnswerIsReadInANewEraIfItsTableHasOnlyGainedAColumn` and `fromLevel6ItHasTheRightOnesThere`. `FormerTablesTest.fromLevel6ItStillKnowsThoseOfItsOwnOutcomes`

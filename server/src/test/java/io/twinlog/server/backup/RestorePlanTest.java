@@ -1,10 +1,10 @@
 package io.twinlog.server.backup;
 
-import io.twinlog.bugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
@@ -597,7 +597,8 @@ class RestorePlanTest {
     @KnownBug(journal = "a-lost-full-backup-under-a-fast-clock", failsWith = "the full backup that is restored")
     void norIsOneThatNoFollowerHasSeen() throws IOException {
         loseAFullBackup(DAY_MILLIS, List::of);
-        assertThat(RestorePlan.of(folder, List.of(fullAfter(0, 0), fullAfter(2, 0)), RestorePoint.LATEST).fullBackup())
+        assertThat(RestorePlan.of(folder, List.of(fullAfter(0, 0), fullAfter(2, 0)), RestorePoint.LATEST)
+                        .fullBackup())
                 .as("the full backup that is restored")
                 .hasToString("full-0");
     }

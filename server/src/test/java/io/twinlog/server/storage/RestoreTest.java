@@ -1,9 +1,9 @@
 package io.twinlog.server.storage;
 
-import io.twinlog.bugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.cluster.disklog.RestoreMark;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.Store;

@@ -1,6 +1,5 @@
 package io.twinlog.simulation;
 
-import io.twinlog.bugs.KnownBug;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
@@ -9,6 +8,7 @@ import static io.twinlog.simulation.Scripts.increment;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.cluster.ClusterSettings.Sizes;
 import io.twinlog.cluster.ForeignFolderException;
 import io.twinlog.node.NodeSettings;

@@ -1,10 +1,5 @@
 package io.twinlog.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import io.twinlog.node.leader.EngineSettings;
-import io.twinlog.node.NodeSettings;
-import io.twinlog.ports.FeatureLevel;
-import io.twinlog.bugs.KnownBug;
 import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
@@ -12,11 +7,16 @@ import static io.twinlog.simulation.Scripts.count;
 import static io.twinlog.simulation.Scripts.increment;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Scan;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.node.leader.EngineSettings;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import java.time.Duration;
@@ -183,9 +183,14 @@ class SecretSnapshotsTest {
     @KnownBug(journal = "two-histories-share-table-ids", failsWith = "the next page")
     void soItDoesBelowLevel5() {
         takeSnapshots(SimulatedCluster.start(
-                1, 3, settings -> new NodeSettings(settings.withHighestLevel(FeatureLevel.RELEASE_0_5), EngineSettings.DEFAULT)));
+                1,
+                3,
+                settings ->
+                        new NodeSettings(settings.withHighestLevel(FeatureLevel.RELEASE_0_5), EngineSettings.DEFAULT)));
         Scan next = listingOfALostTableWhoseIdIsUsedAgain();
-        assertThatCode(() -> cluster.await(db.reads().scanAsync(next))).as("the next page").hasMessageContaining("made again");
+        assertThatCode(() -> cluster.await(db.reads().scanAsync(next)))
+                .as("the next page")
+                .hasMessageContaining("made again");
     }
 
     private Scan listingOfALostTableWhoseIdIsUsedAgain() {

@@ -98,7 +98,8 @@ public sealed interface DiskCommand {
                 return out.writeVarLong(commit.writes().length).toByteArrayWith(commit.writes());
             }
             case Time stored -> stored.time().write(out.writeByte(TIME));
-            case KeepFormerTables keep -> out.writeByte(keep.throughEras() ? KEEP_FORMER_TABLES_THROUGH_ERAS : KEEP_FORMER_TABLES);
+            case KeepFormerTables keep ->
+                out.writeByte(keep.throughEras() ? KEEP_FORMER_TABLES_THROUGH_ERAS : KEEP_FORMER_TABLES);
             case TendChangeLog tend -> {
                 tend.trustedAfter().write(out.writeByte(TEND_CHANGE_LOG).writeVarLong(tend.nowMillis()));
                 tend.backups()

@@ -13,7 +13,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Mirror;
 import io.twinlog.client.Options;
@@ -28,6 +27,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.node.leader.ChangeRetention;
 import io.twinlog.node.leader.EngineSettings;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;

@@ -1,5 +1,6 @@
 package io.twinlog.simulation.engine;
 
+import io.twinlog.bugs.KnownBug;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -76,7 +77,9 @@ class DropsAndBackupsTest extends EngineScenario {
         run(steps -> steps.put(DISK, id("secret").and("data", new byte[] {42})));
         Version dropped = await(db.tables().changeAsync(DISK, TableChange.NONE.drop("data")));
         cluster.runFor(SECOND);
-        assertThat(readAs("caller two", start, dropped)).as("what another credential reads").isEmpty();
+        assertThat(readAs("caller two", start, dropped))
+                .as("what another credential reads")
+                .isEmpty();
     }
 
     @ParameterizedTest

@@ -602,14 +602,21 @@ class KeyedCallTest extends EngineScenario {
         List<WatchEvent.Change> inserts = new ArrayList<>();
         await(db.watchAsync(KeyedRequests.IN_MEMORY.name(), List.of(), null, event -> {
             if (event instanceof WatchEvent.Changes batch) {
-                batch.changes().stream().filter(change -> change.oldRow() == null).forEach(inserts::add);
+                batch.changes().stream()
+                        .filter(change -> change.oldRow() == null)
+                        .forEach(inserts::add);
             }
         }));
         List<Twinlog> clients = many(8, _ -> cluster.connect());
 
-        await(allOf(many(400, call -> call % 3 == 0
-                ? increment(clients.get(call % 8), "other" + call, MEMORY)
-                : keyed(clients.get(call % 8), "key" + call, steps -> steps.put(MEMORY, row("id" + call % 20, call))))));
+        await(allOf(many(
+                400,
+                call -> call % 3 == 0
+                        ? increment(clients.get(call % 8), "other" + call, MEMORY)
+                        : keyed(
+                                clients.get(call % 8),
+                                "key" + call,
+                                steps -> steps.put(MEMORY, row("id" + call % 20, call))))));
         cluster.runFor(SECOND);
 
         assertThat(inserts)
