@@ -132,13 +132,13 @@ final class GapFiller implements Subscription.Listener {
         inTurn(() -> {
             droppedThrough = null;
             long epoch = reader.through.epoch();
-            if (epoch > 0 && start.epoch() > epoch && isInChangeLog()) {
+            if (start.epoch() > Math.max(epoch, 1) && isInChangeLog()) {
                 fill(start);
             } else if (mayBeDropped) {
                 endAsDropped();
             } else {
                 // The watch is from before the first epoch, or the disks went back and its epoch was used again.
-                if (isInChangeLog() && (epoch > 0 || start.epoch() > 1)) {
+                if (isInChangeLog() && epoch > 0) {
                     next.onGap(start);
                 }
                 reader.restartAt(start);

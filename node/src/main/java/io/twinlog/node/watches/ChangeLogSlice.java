@@ -20,6 +20,7 @@ import io.twinlog.transactions.state.LoggedCommit;
 import io.twinlog.transactions.state.LoggedEpochs;
 import io.twinlog.transactions.state.RedoPage;
 import io.twinlog.transactions.state.RedoRecord;
+import io.twinlog.transactions.state.SchemaChange;
 import io.twinlog.transactions.state.TableWrites;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,6 +43,9 @@ final class ChangeLogSlice {
     private record Write(LoggedCommit commit, int tableId) {}
 
     private final List<LoggedCommit> commits = new ArrayList<>();
+    /** Those that give one of its tables, which was a draft, its name. */
+    private final List<LoggedCommit> namings = new ArrayList<>();
+
     private final List<Write> writes = new ArrayList<>();
     /** For each write, unless its table has been dropped. */
     private List<Optional<byte[]>> rows = List.of();
@@ -102,6 +106,10 @@ final class ChangeLogSlice {
                 break;
             }
             commits.add(commit);
+            SchemaChange change = commit.schemaChange();
+            if (change != null && tables.test(change.finishedDraft())) {
+                namings.add(commit);
+            }
             for (LoggedCommit.Part part : commit.parts()) {
                 if (tables.test(part.tableId())) {
                     writes.add(new Write(commit, part.tableId()));
@@ -156,6 +164,9 @@ final class ChangeLogSlice {
         Map<Table, Table> shown = new HashMap<>();
         Predicate<LoggedCommit> isWanted = commit ->
                 commit.version().compareTo(after) > 0 && commit.version().compareTo(until) <= 0;
+        if (namings.stream().anyMatch(isWanted)) {
+            return ChangePage.gapThrough(until, seenOf(until, disk, published));
+        }
         for (int i = 0; i < writes.size(); i++) {
             LoggedCommit commit = writes.get(i).commit;
             if (!isWanted.test(commit)) {

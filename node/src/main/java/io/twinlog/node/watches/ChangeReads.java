@@ -112,7 +112,7 @@ public final class ChangeReads {
     }
 
     public void add(ClientConnection connection, long sequence, Command.ReadChanges command, Runnable onAnswered) {
-        Call call = new Call(connection, sequence, command, onAnswered, clock.nowNanos());
+        Call call = new Call(connection, sequence, fromTheLogsStart(command), onAnswered, clock.nowNanos());
         boolean hasPlace = places.hasRoom(connection.principal(), 1);
         places.add(connection.principal(), 1);
         waiting.add(call);
@@ -125,6 +125,30 @@ public final class ChangeReads {
                 throw ErrorCode.OVERLOADED.failure("too many calls wait for this node's change log");
             }
         });
+    }
+
+    /** A watch from before a log that has every commit loses nothing by starting there. */
+    private Command.ReadChanges fromTheLogsStart(Command.ReadChanges command) {
+        ChangeLog log = disk.changeLog();
+        if (command.isForBackup()
+                || !log.hasEveryCommit()
+                || log.reaches(command.after())
+                || !log.reaches(command.until())) {
+            return command;
+        }
+        Schema schema = schema();
+        boolean hadPredecessor = command.tables().stream()
+                .flatMap(name -> schema.find(name).stream())
+                .anyMatch(table ->
+                        schema.identities().of(table.id()).nameFreedAt().epoch() > 0);
+        return hadPredecessor
+                ? command
+                : new Command.ReadChanges(
+                        command.tables(),
+                        command.prefix(),
+                        log.segments().getFirst().after(),
+                        command.until(),
+                        command.seen());
     }
 
     private void checkFit() {

@@ -77,6 +77,7 @@ final class WatchCursor {
         boolean alters = !news.alterations().isEmpty();
         if (alters) {
             flush();
+            news.alterations().forEach(this::endOnceDraft);
         }
         news.changes().forEach((group, changes) -> gather(group, changes, lastPosition));
         if (alters || heldBytes > MOST_HELD_BYTES) {
@@ -125,6 +126,20 @@ final class WatchCursor {
         flush();
         for (WatchStream watch : watches()) {
             if (watch.table.definition().storage() == storage && position > watch.position) {
+                output.end(watch, Reply.WatchEnd.GAP);
+            }
+        }
+    }
+
+    /** A table that was a draft appears with rows, and the watch may have begun after some were written. */
+    private void endOnceDraft(WatchIndex.Alteration alteration) {
+        if (alteration.finishedDraft() == 0) {
+            return;
+        }
+        for (WatchStream watch : watches()) {
+            if (watch.table.id() == alteration.finishedDraft()
+                    && !watch.table.name().equals(alteration.droppedTable())
+                    && alteration.position() > watch.position) {
                 output.end(watch, Reply.WatchEnd.GAP);
             }
         }

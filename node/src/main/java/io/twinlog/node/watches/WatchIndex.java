@@ -38,8 +38,8 @@ final class WatchIndex {
         }
     }
 
-    /** A change of the schema. The name is empty unless it drops a table. */
-    record Alteration(long position, String droppedTable) {}
+    /** A {@link SchemaChange}. */
+    record Alteration(long position, String droppedTable, int finishedDraft) {}
 
     private static final class Prefixes {
         /** Prefixes are comparable, so keys that were chosen to collide cost only a logarithm. */
@@ -142,7 +142,7 @@ final class WatchIndex {
             }
             SchemaChange change = record.schemaChange();
             if (change != null) {
-                news.alterations.add(new Alteration(record.position(), change.droppedTable()));
+                news.alterations.add(new Alteration(record.position(), change.droppedTable(), change.finishedDraft()));
             }
         }
         return news;

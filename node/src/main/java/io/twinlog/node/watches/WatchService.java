@@ -100,8 +100,7 @@ public final class WatchService implements AutoCloseable {
         Optional<ReplacedRows> replaced =
                 ReplacedRows.inPrefix(command.prefix()).filter(_ -> logs.featureLevel() >= FeatureLevel.RELEASE_0_6);
         int column = replaced.map(rows -> rows.columnIn(table)).orElse(WatchStream.BY_KEY);
-        byte[] prefix =
-                replaced.map(ReplacedRows::encodedText).orElseGet(() -> Keys.encodePrefix(table, command.prefix()));
+        byte[] prefix = replaced.map(ReplacedRows::encodedText).orElseGet(() -> encodePrefix(table, command, after));
         if (after.compareTo(applied) > 0) {
             throw ErrorCode.BAD_REQUEST.failure("version " + after + " is in the future; the latest is " + applied);
         }
@@ -130,6 +129,16 @@ public final class WatchService implements AutoCloseable {
             live.add(watch);
         } else {
             catchUp.add(watch);
+        }
+    }
+
+    private byte[] encodePrefix(Table table, Command.Watch command, Version after) {
+        try {
+            return Keys.encodePrefix(table, command.prefix());
+        } catch (Failure misfit) {
+            throw targetOf(table, after).isSuccessor()
+                    ? ErrorCode.NO_SUCH_TABLE.failure("the table " + table.name() + " was dropped")
+                    : misfit;
         }
     }
 

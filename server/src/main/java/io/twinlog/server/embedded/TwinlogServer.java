@@ -47,6 +47,9 @@ public final class TwinlogServer implements AutoCloseable {
     private final CompletableFuture<Boolean> deferred = new CompletableFuture<>();
 
     private final ExitRequest exitRequest = new ExitRequest();
+    /** What {@link #close} and {@link #kill} wait for. No listener of the application's can hold it up. */
+    private final CompletableFuture<@Nullable Void> freed = new CompletableFuture<>();
+
     private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
     /** Its thread starts with the first client, and so outside the node's group: a callback's error halts nothing. */
     private final EventLoopGroup clientThread = Sockets.threads("twinlog-client", 1);
@@ -63,7 +66,7 @@ public final class TwinlogServer implements AutoCloseable {
 
     private TwinlogServer(ServerSettings settings) {
         this.settings = settings;
-        this.neighbours = new EmbeddedNodes(settings.cluster().self().address(), exitRequest, ended);
+        this.neighbours = new EmbeddedNodes(settings.cluster().self().address(), exitRequest, freed);
     }
 
     /** @param seats the seats to found a cluster with, or to ask for it, as {@code n1=HOST:PORT,...} */
@@ -175,9 +178,11 @@ public final class TwinlogServer implements AutoCloseable {
         Throwable bug = exitRequest.bug();
         if (bug != null) {
             started.completeExceptionally(bug);
+            freed.completeExceptionally(bug);
             ended.completeExceptionally(bug);
         } else {
             started.cancel(false);
+            freed.complete(null);
             ended.complete(null);
         }
     }
@@ -276,7 +281,7 @@ public final class TwinlogServer implements AutoCloseable {
      * this fails with the cause. The application may then start it again.
      */
     public CompletionStage<@Nullable Void> ended() {
-        return ended.minimalCompletionStage();
+        return (freed.isDone() ? freed : ended).minimalCompletionStage();
     }
 
     /**

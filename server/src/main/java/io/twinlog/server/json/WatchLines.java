@@ -56,6 +56,7 @@ public final class WatchLines implements AutoCloseable {
     private boolean endsWhenCutOff = true;
     private BooleanSupplier isStopping = () -> false;
     private boolean owesGap;
+    private boolean owesProgress;
     private Version through;
     private long progressDueAt;
     private long followingAt = System.nanoTime();
@@ -65,6 +66,7 @@ public final class WatchLines implements AutoCloseable {
         this.watch = watch;
         this.handOver = handOver;
         this.through = watch.start();
+        this.owesProgress = announceStart;
         this.progressDueAt = System.nanoTime() + (announceStart ? 0 : QUIET_NANOS);
     }
 
@@ -83,6 +85,10 @@ public final class WatchLines implements AutoCloseable {
                     // The watch itself refuses a version in the future.
                     .thenCompose(latest -> client.tables().asOfAsync(table, Collections.min(List.of(after, latest))))
                     .thenCompose(then -> {
+                        if (isGoneAndForgotten(
+                                table, after, then, client.tables().lastKnownSchema())) {
+                            return ofDropped(client, table, after);
+                        }
                         Input named = now.find(table)
                                 .filter(_ -> then.isEmpty())
                                 .map(today -> underTodaysName(prefix, today))
@@ -90,6 +96,23 @@ public final class WatchLines implements AutoCloseable {
                         return start(client, table, readPrefix(named, table, then, now), after, then.isEmpty());
                     });
         });
+    }
+
+    private static boolean isGoneAndForgotten(String table, Version after, Optional<Table> then, Schema now) {
+        return now.find(table)
+                .filter(today -> then.map(Table::id).orElse(today.id()) == today.id())
+                .filter(today -> now.identities().of(today.id()).nameFreedAt().compareTo(after) > 0)
+                .isPresent();
+    }
+
+    /** The prefix cannot be read by the table's successor, whose watch only checks the reader's rights. */
+    private static CompletableFuture<WatchLines> ofDropped(Twinlog client, String table, Version after) {
+        HandOver handOver = new HandOver();
+        handOver.events.add(new WatchEvent.Gap(after));
+        handOver.events.add(new WatchEvent.Ended(
+                TwinlogException.of(ErrorCode.NO_SUCH_TABLE, "the table " + table + " was dropped")));
+        return client.watchAsync(table, List.of(), null, _ -> {})
+                .thenApply(watch -> new WatchLines(watch, handOver, false, false));
     }
 
     /** @param namesInDoubt whether the key's names may have changed places since, so that the reader may have meant other rows */
@@ -148,29 +171,33 @@ public final class WatchLines implements AutoCloseable {
 
     /** Waits at most a moment, and writes the lines that there are, if any. False after the last. */
     public boolean writeNext(OutputStream to) throws IOException, InterruptedException {
-        boolean progressDue = owesGap || (System.nanoTime() - progressDueAt >= 0 && watch.isFollowing());
-        WatchEvent event = progressDue ? null : handOver.events.poll(CHECK_NANOS, TimeUnit.NANOSECONDS);
+        boolean wasQuiet = System.nanoTime() - progressDueAt >= 0 && watch.isFollowing();
+        boolean opens = owesGap || (owesProgress && wasQuiet);
+        WatchEvent event = opens ? null : handOver.events.poll(CHECK_NANOS, TimeUnit.NANOSECONDS);
+        boolean progressDue = opens || (event == null && wasQuiet && watch.isFollowing());
         if (event == null && !progressDue && goesOnInSilence()) {
             return true;
         }
         try (JsonGenerator out = Json.passingGenerator(to).setRootValueSeparator(null)) {
             if (progressDue) {
-                progressDueAt = System.nanoTime() + QUIET_NANOS;
                 writeLine(owesGap ? "gap" : "progress", through, _ -> {}, out);
-                owesGap = false;
-                return true;
             } else if (event == null) {
                 writeRetryable("no node that is in touch with a lock manager can be reached", out);
                 return false;
+            } else {
+                write(event, out);
             }
-            write(event, out);
-            followingAt = System.nanoTime();
-            if (!(event instanceof WatchEvent.Changes batch && batch.changes().isEmpty())) {
-                progressDueAt = followingAt + QUIET_NANOS;
-            }
-            handOver.written.release();
-            return !(event instanceof WatchEvent.Ended);
         }
+        // The time for which a slow reader held these lines up was no quiet.
+        if (!(event instanceof WatchEvent.Changes batch && batch.changes().isEmpty())) {
+            progressDueAt = System.nanoTime() + QUIET_NANOS;
+            owesGap = owesProgress = false;
+        }
+        if (event != null) {
+            followingAt = System.nanoTime();
+            handOver.written.release();
+        }
+        return !(event instanceof WatchEvent.Ended);
     }
 
     private boolean goesOnInSilence() {

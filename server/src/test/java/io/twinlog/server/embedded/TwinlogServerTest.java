@@ -4,6 +4,7 @@ import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.memoryTable;
 import static io.twinlog.client.Terms.arg;
 import static io.twinlog.protocol.ColumnType.INT64;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,9 +15,12 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.client.WatchEvent;
+import io.twinlog.protocol.Version;
+import io.twinlog.server.json.WatchLines;
 import io.twinlog.server.runtime.FillingHeap;
 import io.twinlog.server.runtime.MemoryBudget;
 import io.twinlog.server.runtime.ServerSettings;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -335,5 +339,42 @@ class TwinlogServerTest {
         assertThat(CompletableFuture.runAsync(node::kill, Thread::startVirtualThread))
                 .succeedsWithin(PATIENCE);
         assertThat(closed).succeedsWithin(PATIENCE);
+    }
+
+    @Test
+    void aListenerOfItsEndMayCloseIt() throws Exception {
+        startCluster(1);
+        TwinlogServer node = nodes.removeFirst();
+        var closed = node.ended().thenRun(node::close);
+
+        Thread.startVirtualThread(node::kill);
+
+        assertThat(closed).succeedsWithin(PATIENCE);
+    }
+
+    @Test
+    void aReaderThatHoldsUpItsLinesGetsNoProgressBeforeTheirEnd() throws Exception {
+        startCluster(1);
+        Twinlog db = connect(0);
+        Version start = db.reads().version();
+        ByteArrayOutputStream text = new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] bytes, int offset, int length) {
+                if (size() == 0) {
+                    CompletableFuture.runAsync(() -> {}, CompletableFuture.delayedExecutor(5100, TimeUnit.MILLISECONDS))
+                            .join();
+                }
+                super.write(bytes, offset, length);
+            }
+        };
+        try (WatchLines lines = WatchLines.open(db, "rows", null, start).join()) {
+            db.put("rows", with("id", 1));
+            db.delete("rows", with("id", 1));
+            while (!text.toString(UTF_8).contains("delete")) {
+                assertThat(lines.writeNext(text)).isTrue();
+            }
+        }
+
+        assertThat(text.toString(UTF_8)).doesNotContainPattern("(?s)put.*progress");
     }
 }

@@ -16,6 +16,7 @@ import io.twinlog.server.json.WatchLines;
 import io.twinlog.simulation.OldCopies;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
+import java.io.ByteArrayOutputStream;
 import java.lang.reflect.Proxy;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,26 @@ class ForgottenPrefixTest {
         Input prefix = Json.parse("{\"old\": 1}".getBytes(UTF_8));
         assertThatCode(() -> cluster.await(WatchLines.open(withoutListeners(), "t", prefix, made)))
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void aPrefixOfADroppedTableEndsAsDroppedThoughItsSuccessorHasAnotherKey() throws Exception {
+        Twinlog db = cluster.connect();
+        Version made = cluster.await(
+                db.tables().createAsync(diskTable("t").key("old", INT64).build()));
+        cluster.await(db.tables().dropAsync("t"));
+        cluster.await(db.tables().createAsync(diskTable("t").key("new", INT64).build()));
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.nodes().forEach(SimulatedNode::start);
+        cluster.awaitReady(cluster.nodes());
+
+        Input prefix = Json.parse("{\"old\": 1}".getBytes(UTF_8));
+        WatchLines lines = cluster.await(WatchLines.open(withoutListeners(), "t", prefix, made));
+
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        assertThat(lines.writeNext(text)).isTrue();
+        assertThat(lines.writeNext(text)).isFalse();
+        assertThat(text.toString(UTF_8)).containsSubsequence("gap", made.toString(), "dropped", made.toString());
     }
 
     /** The listener of the lines waits for their reader, which would stop the simulator's one thread. */

@@ -105,6 +105,11 @@ public final class ChangeLog {
         return hasBegun() && version.compareTo(segments.getFirst().after) >= 0;
     }
 
+    /** Whether it began before the cluster's first disk commit, and still has that. */
+    public boolean hasEveryCommit() {
+        return startIndex() == 0 && segments.getFirst().after.epoch() == 1;
+    }
+
     /** A watcher that is further back may have been served wrong rows. */
     public Version trustedAfter() {
         return trustedAfter;

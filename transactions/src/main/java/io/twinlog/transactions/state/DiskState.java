@@ -156,7 +156,8 @@ public final class DiskState implements DiskMachine {
 
     /** The table as of a commit in the change log, or null if that is forgotten. */
     public @Nullable Table tableOfCommit(Version version, int tableId) {
-        return formers.ofCommit(version, tableId, schema.get());
+        boolean precedesAll = changeLog.hasEveryCommit() && formers.mayBeOfAnotherHistory(version);
+        return formers.ofCommit(precedesAll ? formers.columnsKnownFrom() : version, tableId, schema.get());
     }
 
     /** Null until a lock manager has stored one. */

@@ -20,6 +20,15 @@ public sealed interface SchemaChange {
 
     Schema applyTo(Schema before);
 
+    /** The id of the draft that it gives its final name, or zero. */
+    default int finishedDraft() {
+        return this instanceof Edit change
+                        && !change.droppedTable.isEmpty()
+                        && !change.edit.tables().isEmpty()
+                ? change.edit.tables().getFirst().id()
+                : 0;
+    }
+
     /** The same for a change that has its version, which the tables' identities note if there are any. */
     default Schema applyAt(Version version, Schema before) {
         Schema after = applyTo(before);

@@ -17,6 +17,7 @@ import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.Lane;
 import io.twinlog.ports.StoreKeys;
 import io.twinlog.protocol.ColumnType;
+import io.twinlog.protocol.Drafts;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.TableChange;
@@ -129,6 +130,37 @@ class ChangeLogTest extends EngineScenario {
         assertThat(heard.words()).containsExactly("a", "Reset", "b", "Reset", "c", "d");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWatchFromBeforeADraftGotItsNameHasAGap(boolean rowsFollow) {
+        String draft = Drafts.nameFor(OTHER, 1);
+        create(counters(diskTable(draft)));
+        Version absent = write("a", draft);
+        if (rowsFollow) {
+            write("b", draft);
+        }
+        Version named = await(db.tables().finishDraftAsync(draft));
+        write("c", OTHER);
+
+        assertThat(watch(db, absent, OTHER).words()).contains("Gap");
+        assertThat(watch(db, absent, OTHER, DISK).words()).contains("Gap");
+        assertThat(watch(db, named, OTHER).words()).containsExactly("c");
+        assertThat(watch(db, named, OTHER, DISK).words()).containsExactly("c");
+        reset();
+        assertThat(watch(db, absent, OTHER).words()).contains("Gap");
+        assertThat(watch(db, absent, DISK).words()).containsExactly("Reset");
+    }
+
+    @Test
+    void aPrefixThatDoesNotFitATablesSuccessorIsToldOfTheDrop() {
+        Version start = write("a", DISK);
+        await(db.tables().dropAsync(DISK));
+        create(diskTable(DISK).key("id", ColumnType.INT64));
+        reset();
+
+        assertFails(db.watchAsync(DISK, List.of(Value.of("a")), start, _ -> {}), ErrorCode.NO_SUCH_TABLE);
+    }
+
     @Test
     void epochsWithNoDiskCommitGiveNoGap() {
         create(counters(diskTable(OTHER)));
@@ -234,9 +266,23 @@ class ChangeLogTest extends EngineScenario {
     }
 
     @Test
+    void aWatchFromTheVeryStartHasNoGapWhileTheLogHasEveryCommit() {
+        create(counters(diskTable(OTHER)));
+        write("a", DISK);
+        assertThat(watch(db, Version.ZERO, DISK, OTHER).words()).containsExactly("Reset", "a");
+        reset();
+        write("b", DISK);
+
+        assertThat(watch(db, Version.ZERO, DISK).words()).containsExactly("Reset", "a", "Reset", "b");
+        assertThat(watch(db, new Version(1, 0), DISK).words()).containsExactly("a", "Reset", "b");
+        assertThat(await(db.tables().asOfAsync(DISK, new Version(1, 0)))).isPresent();
+    }
+
+    @Test
     void aWatchFromVersionZeroIsToldThatItMissesEarlierEpochs() {
         write("a", DISK);
         assertThat(watch(db, Version.ZERO, DISK).words()).containsExactly("Reset", "a");
+        cluster.runFor(2 * KEPT_SECONDS * SECOND);
         reset();
         write("b", DISK);
         assertThat(watch(db, Version.ZERO, DISK).words()).containsExactly("Gap", "Reset", "b");

@@ -1,9 +1,9 @@
 package io.twinlog.simulation.engine;
 
-import io.twinlog.bugs.KnownBug;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.Watch;
 import io.twinlog.ports.FeatureLevel;
