@@ -25,7 +25,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A device stayed in a session that had ended while its agent was down](a-device-stays-in-an-ended-session.md) | Fixed |
 | [On RabbitMQ, disabling a user that used another's ID locks that device out](a-disabled-user-keeps-a-rabbitmq-id.md) | Open |
 | [A client ID that begins with `$` escapes a denial](a-dollar-in-an-id-escapes-a-denial.md) | Open |
-| [A table that 0.6.0 dropped stays in the disk log](a-drop-before-the-upgrade-stays-in-the-log.md) | Open |
+| [A table that 0.6.0 dropped stayed in the disk log](a-drop-before-the-upgrade-stays-in-the-log.md) | Fixed |
 | [A drop made old damage in the disk log fatal](a-drop-made-old-damage-in-the-log-fatal.md) | Fixed |
 | [A dropped column cut a hole in a second continuous backup](a-dropped-column-cut-a-hole-in-a-second-backup.md) | Fixed |
 | [A full heap cost a disk watch a gap](a-full-heap-costs-a-watch-a-gap.md) | Fixed |
