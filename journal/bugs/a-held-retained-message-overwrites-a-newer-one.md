@@ -1,9 +1,13 @@
-# A held retained message overwrites a newer one
+# A held retained message overwrote a newer one
 
-**Open.** Found by an independent test of the fixes to Aedes.
+**Found by** an independent test of the fixes to Aedes.
 
-**How it shows.** After an agent's pause, a departed device's retained message can overwrite its newer one.
+**How it showed.** A device sent a retained message behind its CONNECT while the agent was paused. It left, and set a newer value on another broker. The old one replaced that when the agent woke.
 
-**Cause, by reading.** It is published only once its CONNECT has been judged.
+**Cause.** Such a message is published only once its CONNECT has been judged.
 
-No fix has been tried, and it has no test yet.
+**Fix.** A retained message is stored with the time when it came, and brokers tell each other when they clear a topic. A held message whose topic has been set or cleared since is published, but not retained.
+
+**Cost.** A read for a departed client that leaves retained messages, and a broadcast for each clearing. A broker remembers up to 100,000 of those.
+
+**Test.** "a departed client's retained message …" in `adapters/test/aedes-on-redis.test.js`.

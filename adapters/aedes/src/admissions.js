@@ -1,8 +1,9 @@
 import { setImmediate as nextPoll } from "node:timers/promises";
 import { Refusal } from "./agent.js";
 import { hasLeft, HeldPackets } from "./held-packets.js";
+import { Retained } from "./retained.js";
 import { SessionWrites } from "./session-writes.js";
-import { hasSession, joinStore, stampsIn, stampsOf } from "./sessions.js";
+import { hasSession, isStamp, joinStore, stampsIn, stampsOf } from "./sessions.js";
 import { RESERVED_ID, topicsOf } from "./stored-topics.js";
 import { closeClient, Takeovers } from "./takeovers.js";
 import { unless } from "./unless.js";
@@ -26,6 +27,9 @@ import { unless } from "./unless.js";
 /** @type {(reason: string, message: string) => Refusal} */
 const denial = (reason, message) => new Refusal({ code: "denied", reason, message });
 
+/** @param {unknown} error */
+const isDenial = (error) => error instanceof Refusal && error.reason !== "unavailable";
+
 /** Ties Aedes's clients to the agent's connections. */
 export class Admissions {
   #broker;
@@ -35,6 +39,7 @@ export class Admissions {
   #timeoutMs;
   #takeovers;
   #writes;
+  #retained;
   /** @type {WeakMap<Client, Arrival>} */
   #arrivals = new WeakMap();
   /** The last admission in progress of each client ID. @type {Map<string, Promise<void>>} */
@@ -60,7 +65,8 @@ export class Admissions {
     this.#agent = agent;
     this.#timeoutMs = timeoutMs;
     this.#takeovers = new Takeovers(broker);
-    this.#writes = new SessionWrites(broker);
+    this.#writes = new SessionWrites(broker, (client) => void this.#close(client));
+    this.#retained = new Retained(broker);
   }
 
   /**
@@ -108,6 +114,8 @@ export class Admissions {
       arrival.held.stopReadingAhead();
     } catch (refusal) {
       if (!hasLeft(client)) arrival.held.drop();
+      // One that has only stopped sending would read the refusal, though its messages may be published.
+      else if (!isDenial(refusal)) client.conn.destroy();
       throw refusal;
     } finally {
       clearTimeout(timeout);
@@ -134,7 +142,8 @@ export class Admissions {
    * @param {AbortSignal} signal
    */
   async #admitNow(client, login, { cameAt, willTopic, held }, signal) {
-    const deliver = () => held.deliver(this.#broker).catch((error) => this.#broker.emit("clientError", client, error));
+    const deliver = () =>
+      held.deliver(this.#broker, this.#retained).catch((error) => this.#broker.emit("clientError", client, error));
     const request = {
       client: client.id,
       ...login,
@@ -174,9 +183,9 @@ export class Admissions {
       // Aedes's own listener handles the held packets, and one of them may close the client.
       client.prependOnceListener("connected", () => client.closed || client.conn.off("close", deliver));
     } catch (error) {
-      const isDenied = error instanceof Refusal && error.reason !== "unavailable";
       const hasMessages = hasLeft(client) && this.rights.has(client) && !held.isEmpty;
-      if (hasMessages && !isDenied && (mayHaveId || (await this.#isOpenTo(client.id, login.user)))) await deliver();
+      if (hasMessages && !isDenial(error) && (mayHaveId || (await this.#isOpenTo(client.id, login.user))))
+        await deliver();
       throw error;
     }
   }
@@ -259,7 +268,7 @@ export class Admissions {
     if (client.clean && !stamp && !connection.hasSessions) return stamp;
     await unless(signal, this.#older.survey());
     const brokers = await unless(signal, joinStore(store, connection.broker));
-    const bare = topics.length === 1 && !!stamp;
+    const bare = !!stamp && topics.every(isStamp);
     const verdict = await this.#agent.request({ op: "judge", connection: connection.id, stamp, bare, brokers });
     // Brokers go on queueing for a session whose subscriptions and stamp their store has lost.
     const isMarked = [connection.broker, ...brokers].some((name) => connection.staleOn.includes(name));
@@ -272,8 +281,7 @@ export class Admissions {
     }
     requireWanted(client, signal);
     const left = verdict.stale ? "" : stamp;
-    if (!client.clean) this.#writes.keepStamped(client, verdict.stamp ?? left);
-    if (verdict.stamp) await this.#writes.restamp(client.id, left, verdict.stamp);
+    if (!client.clean) await this.#writes.enter(client, verdict.stale ? [] : topics, verdict.stamp);
     await this.#agent.request({ op: "record", connection: connection.id, brokers });
     return left;
   }

@@ -1,6 +1,9 @@
 import { promisify } from "node:util";
 
-/** @import { Aedes, Client, PublishPacket } from "aedes" */
+/**
+ * @import { Aedes, Client, PublishPacket } from "aedes"
+ * @import { Retained } from "./retained.js"
+ */
 
 /** More than Linux's buffers at both ends hold, and so more than a client can send and leave without a wait. */
 const MOST_HELD_BYTES = 16 << 20;
@@ -21,6 +24,7 @@ export class HeldPackets {
   #buffer;
   #usualLimit;
   #isDropped = false;
+  #cameAt = Date.now();
 
   /** @param {Client} client */
   constructor(client) {
@@ -52,8 +56,9 @@ export class HeldPackets {
   /**
    * Publishes the messages of a client that has left, up to the first that Aedes would have closed it for.
    * @param {Aedes} broker
+   * @param {Retained} retained
    */
-  async deliver(broker) {
+  async deliver(broker, retained) {
     const client = this.#client;
     const packets = this.#packets.splice(0);
     this.#parser
@@ -62,14 +67,27 @@ export class HeldPackets {
     for (let bytes; (bytes = client.conn.read());) this.#parser.parse(bytes);
     const authorize = promisify(broker.authorizePublish.bind(broker));
     const publish = promisify(/** @type {any} */ (broker).publish.bind(broker));
+    const { maxTopicLevels } = /** @type {any} */ (broker);
+    const messages = [];
     for (const packet of packets) {
       const cmd = `${packet.cmd}`;
-      if (cmd === "disconnect" || cmd === "connect") return;
+      if (cmd === "disconnect" || cmd === "connect") break;
       // A device with a lasting session repeats a message of QoS 2, which must arrive once.
       if (cmd !== "publish" || (packet.qos === 2 && !client.clean)) continue;
-      if (!packet.topic || /[#+]/.test(packet.topic)) return;
-      await authorize(client, /** @type {PublishPacket} */ (packet));
-      await publish(packet, client);
+      if (!packet.topic || /[#+]/.test(packet.topic) || packet.topic.split("/").length > maxTopicLevels) break;
+      messages.push(/** @type {PublishPacket} */ (packet));
+    }
+    /** @type {PublishPacket[]} */
+    const allowed = [];
+    try {
+      // The program's hook may change a topic.
+      for (const message of messages) await authorize(client, message).then(() => allowed.push(message));
+    } finally {
+      await retained.yieldToLater(
+        allowed.filter(({ retain }) => retain),
+        this.#cameAt,
+      );
+      for (const message of allowed) await publish(message, client);
     }
   }
 }

@@ -51,15 +51,16 @@ export function useTwinlog(broker, options) {
       );
     });
 
-  broker.authorizePublish = (client, packet, done) =>
+  broker.authorizePublish = (client, packet, done) => {
+    // A will that a dead broker has left comes with no client, or with the ID's next one. Aedes soon clears a client's own.
+    const isLeftBehind = "brokerId" in packet && packet !== /** @type {any} */ (client)?.will;
     authorizePublish.call(broker, client, packet, (error) => {
       if (error) return done(error);
       const isAllowed = !client || !!rights.get(client)?.publish.include(packet.topic);
-      // A will that a dead broker has left comes with no client, or with the ID's next one.
-      if ("brokerId" in packet && packet !== /** @type {any} */ (client)?.will)
-        return wills.sweep(/** @type {any} */ (packet), isAllowed, () => done(null));
+      if (isLeftBehind) return wills.sweep(/** @type {any} */ (packet), isAllowed, () => done(null));
       done(isAllowed ? null : new Error("the client may not publish to this topic"));
     });
+  };
 
   broker.authorizeSubscribe = (client, asked, done) =>
     authorizeSubscribe.call(broker, client, asked, (error, subscription) =>

@@ -1,11 +1,14 @@
 import { randomUUID } from "node:crypto";
+import { clearMessages, dropStrayMessages } from "./queues.js";
 import { separateReceipts } from "./receipts.js";
 import { RedisSessions } from "./redis-sessions.js";
 import { replaced, stampsIn } from "./sessions.js";
 import { StampRenewal } from "./stamp-renewal.js";
-import { addTopic, removeTopics, RESERVED_ID, STAMP, topicsOf } from "./stored-topics.js";
+import { addTopic, FIRST_STAMP, removeTopics, RESERVED_ID, STAMP, topicsOf } from "./stored-topics.js";
+import { onRemoval } from "./subscription-news.js";
 
 /**
+ * @import { Client } from "aedes"
  * @import { Broker } from "./admissions.js"
  * @import { Owner, Persistence } from "./sessions.js"
  */
@@ -17,25 +20,47 @@ import { addTopic, removeTopics, RESERVED_ID, STAMP, topicsOf } from "./stored-t
 export class SessionWrites {
   #store;
   #redis;
+  /** @type {Promise<boolean> | undefined} */
+  #trial;
   /** @type {boolean | undefined} */
   #dropsQueues;
+  /** Whether the store broadcasts its changes. It has done so by the end of the trial. */
+  #isShared = false;
   /** The stamp of the session that each client's clean start is to end. @type {WeakMap<Owner, string>} */
   #cleanStarts = new WeakMap();
 
   /** The stamp of each client that has a lasting session. @type {WeakMap<Owner, string>} */
   #stamps = new WeakMap();
+  /** The stamp that each of those sessions began with. @type {WeakMap<Owner, string>} */
+  #firstStamps = new WeakMap();
 
-  /** @param {Broker} broker */
-  constructor(broker) {
+  /**
+   * @param {Broker} broker
+   * @param {(client: Client) => void} onEnded hears of a client whose session another broker has ended
+   */
+  constructor(broker, onEnded = () => {}) {
     const store = (this.#store = broker.persistence);
     this.#redis = RedisSessions.of(broker);
     this.#stampEachSubscription();
-    if (!store.cleanIncoming) separateReceipts(store, (client) => this.#stamps.get(client));
-    if (!this.#redis) return;
+    if (!store.cleanIncoming)
+      separateReceipts(store, (client) => this.#firstStamps.get(client) ?? this.#stamps.get(client));
+    onRemoval(broker, (id, topics) => {
+      this.#isShared = true;
+      const client = broker.clients[id];
+      if (client && topics.includes(STAMP + this.#stamps.get(client))) onEnded(client);
+    });
+    if (this.#redis) this.#guardRemovals(this.#redis);
+    else
+      dropStrayMessages(store, (client) => this.#isShared && this.#dropsQueues === false && this.#stamps.has(client));
+  }
+
+  /** @param {RedisSessions} redis */
+  #guardRemovals(redis) {
+    const store = this.#store;
     const remove = store.removeSubscriptions.bind(store);
     store.removeSubscriptions = (owner, filters, ...rest) => {
       const stamp = this.#stamps.get(owner);
-      if (stamp) this.#redis?.expectRemoval(filters, stamp);
+      if (stamp) redis.expectRemoval(filters, stamp);
       return remove(owner, filters, ...rest);
     };
     const clean = store.cleanSubscriptions.bind(store);
@@ -68,6 +93,24 @@ export class SessionWrites {
    */
   keepStamped(client, stamp) {
     this.#stamps.set(client, stamp);
+  }
+
+  /**
+   * Lets a client into a lasting session.
+   * @param {Owner} client
+   * @param {string[]} topics what the store has of that session
+   * @param {string | undefined} stamp its new stamp, if it gets one
+   */
+  async enter(client, topics, stamp) {
+    if (!this.#redis) await this.#dropsWholeQueues();
+    const [judged = ""] = stampsIn(topics);
+    const first = topics.find((topic) => topic.startsWith(FIRST_STAMP))?.slice(FIRST_STAMP.length);
+    this.keepStamped(client, stamp ?? judged);
+    if (first ?? judged) this.#firstStamps.set(client, first ?? judged);
+    if (!stamp) return;
+    if (judged && !first && !this.#store.cleanIncoming)
+      await addTopic(this.#store, client.id, FIRST_STAMP + judged, STAMP + judged);
+    await this.restamp(client.id, judged, stamp);
   }
 
   /**
@@ -110,13 +153,7 @@ export class SessionWrites {
     if (await this.#dropsWholeQueues()) return removeTopics(store, id, [...(await topicsIfSame()), STAMP]);
     const filters = (await topicsIfSame()).filter((topic) => !topic.startsWith(STAMP));
     await removeTopics(store, id, filters);
-    // A store clears only the messages that have a packet identifier.
-    for await (const queued of store.outgoingStream({ id })) {
-      await topicsIfSame();
-      const packet = { ...queued, messageId: queued.messageId || 1 };
-      await store.outgoingUpdate({ id }, packet);
-      await store.outgoingClearMessageId({ id }, packet);
-    }
+    await clearMessages(store, id, store.outgoingStream({ id }), topicsIfSame);
     // The stamp goes last, so that what a crash leaves is still known to be stale.
     await topicsIfSame();
     await store.cleanSubscriptions({ id });
@@ -129,7 +166,9 @@ export class SessionWrites {
   }
 
   async #dropsWholeQueues() {
-    return (this.#dropsQueues ??= await dropsWholeQueues(this.#store));
+    return (this.#dropsQueues ??= await (this.#trial ??= dropsWholeQueues(this.#store).finally(
+      () => (this.#trial = undefined),
+    )));
   }
 
   /**

@@ -1,9 +1,21 @@
-import { addTopic, RESERVED_ID, STAMP, topicsOf } from "./stored-topics.js";
+import { addTopic, FIRST_STAMP, RESERVED_ID, STAMP, topicsOf } from "./stored-topics.js";
+
+/**
+ * @typedef {object} Packet
+ * @property {string} [cmd]
+ * @property {number} [messageId]
+ * @property {string} [topic]
+ * @property {Buffer | string} [payload]
+ * @property {boolean} [retain]
+ * @property {boolean} [nl]
+ * @property {string} [brokerId]
+ * @property {number} [brokerCounter]
+ * @property {number} [twinlogAt] when a retained message came, by its broker's clock
+ */
 
 /**
  * What the adapter uses of Aedes's store of sessions.
- * @typedef {{ id: string, withStamp?: boolean }} Owner
- * @typedef {{ messageId?: number, cmd?: string, topic?: string, payload?: Buffer | string, brokerId?: string, brokerCounter?: number }} Packet
+ * @typedef {{ id: string, withStamp?: boolean, subscriptions?: Record<string, unknown> }} Owner
  * @typedef {{ clientId: string, topic?: string }} Recipient with the filter that a message has matched, if any
  * @typedef {object} Persistence
  * @property {(client: Owner, subscriptions: { topic: string, qos: number }[]) => Promise<void>} addSubscriptions
@@ -14,6 +26,8 @@ import { addTopic, RESERVED_ID, STAMP, topicsOf } from "./stored-topics.js";
  * @property {(client: Owner) => Promise<void>} [cleanIncoming]
  * @property {(recipient: Recipient, packet: Packet) => Promise<void>} outgoingEnqueue
  * @property {(recipients: Recipient[], packet: Packet) => Promise<void>} outgoingEnqueueCombi
+ * @property {(packet: Packet) => Promise<void>} storeRetained
+ * @property {(filters: string[]) => AsyncIterable<Packet>} createRetainedStreamCombi
  * @property {(client: Owner, will: object) => Promise<void>} putWill
  * @property {(client: Owner & { brokerId: string }) => Promise<unknown>} delWill
  * @property {(client: Owner, packet: Packet) => Promise<void>} incomingStorePacket
@@ -58,8 +72,11 @@ export async function joinStore(store, broker) {
 export function hideStamps(store) {
   const read = store.subscriptionsByClient.bind(store);
   store.subscriptionsByClient = async (owner) =>
-    (await read(owner)).filter(({ topic }) => owner.withStamp || !topic.startsWith(STAMP));
+    (await read(owner)).filter(({ topic }) => owner.withStamp || !isStamp(topic));
 }
+
+/** Whether it is a session's present stamp or its first. @param {string} topic */
+export const isStamp = (topic) => topic.startsWith(STAMP) || topic.startsWith(FIRST_STAMP);
 
 /** @param {string[]} topics */
 export const stampsIn = (topics) =>

@@ -9,16 +9,23 @@ export const RESERVED_ID = "$twinlog";
 /** A session's stamp is one of its subscriptions, so whatever ends the session removes it. */
 export const STAMP = `${RESERVED_ID}/stamp/`;
 
+/** A session that has gone to another user has a new stamp, and its first one under this. */
+export const FIRST_STAMP = `${RESERVED_ID}/first-stamp/`;
+
 const FIRST_LOOK_MS = 1000;
 
 /** With the stamp. @type {(store: Persistence, id: string) => Promise<string[]>} */
 export const topicsOf = async (store, id) =>
   (await store.subscriptionsByClient({ id, withStamp: true })).map(({ topic }) => topic);
 
-/** @type {(store: Persistence, id: string, topic: string) => Promise<void>} */
-export const addTopic = (store, id, topic) =>
-  awaitWrite(store.addSubscriptions({ id }, [{ topic, qos: 0 }]), async () =>
-    (await topicsOf(store, id)).includes(topic),
+/** @type {(store: Persistence, id: string, topic: string, ...others: string[]) => Promise<void>} */
+export const addTopic = (store, id, topic, ...others) =>
+  awaitWrite(
+    store.addSubscriptions(
+      { id },
+      [topic, ...others].map((each) => ({ topic: each, qos: 0 })),
+    ),
+    async () => (await topicsOf(store, id)).includes(topic),
   );
 
 /** @type {(store: Persistence, id: string, topics: string[]) => Promise<void>} */

@@ -11,6 +11,25 @@ const END = `${RESERVED_ID}/end`;
 /** A broadcast that is lost is never answered. */
 const PATIENCE_MS = 1000;
 
+/** @param {string | Buffer} payload */
+function parse(payload) {
+  /** @type {{ clientId: string, subs: { topic: string }[] }} */
+  const { clientId, subs } = JSON.parse(`${payload}`);
+  return { clientId, subs, topics: subs.map(({ topic }) => topic) };
+}
+
+/** @type {(broker: Aedes, hear: (clientId: string, topics: string[]) => void) => void} */
+export const onRemoval = (broker, hear) =>
+  broker.subscribe(
+    "$SYS/sub/+",
+    ({ topic, payload }, done) => {
+      const removal = topic === REMOVED && parse(payload);
+      if (removal) hear(removal.clientId, removal.topics);
+      done();
+    },
+    () => {},
+  );
+
 /**
  * The brokers of a shared store queue messages by their own copies of the subscriptions, which follow broadcasts. This keeps a late
  * broadcast of a session's end from the subscriptions of the next session. In doubt a copy keeps a subscription, since Redis queues
@@ -37,9 +56,7 @@ export class SubscriptionNews {
 
   /** @param {{ topic: string, payload: string | Buffer }} packet */
   #hear(packet) {
-    /** @type {{ clientId: string, subs: { topic: string }[] }} */
-    const { clientId, subs } = JSON.parse(`${packet.payload}`);
-    const topics = subs.map(({ topic }) => topic);
+    const { clientId, subs, topics } = parse(packet.payload);
     const stamp = topics.find((topic) => topic.startsWith(STAMP));
     const known = this.#sessions.get(clientId);
     if (packet.topic === ADDED) {

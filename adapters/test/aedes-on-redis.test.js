@@ -1,0 +1,146 @@
+import assert from "node:assert/strict";
+import { createRequire } from "node:module";
+import { connect, createServer } from "node:net";
+import { after, before, describe, test } from "node:test";
+import { promisify } from "node:util";
+import { Aedes } from "aedes";
+import mqttPacket from "mqtt-packet";
+import { hasLeft } from "../aedes/src/held-packets.js";
+import { useTwinlog } from "../aedes/src/index.js";
+import { freePort, Site, until } from "./harness.js";
+
+/** @type {any} */
+const inRedis = createRequire(import.meta.url)("aedes-persistence-redis");
+
+describe("With two Aedes on one Redis", { timeout: 600_000 }, () => {
+  const site = new Site();
+  /** @type {(() => unknown)[]} */
+  const stops = [];
+  /** @type {any} */
+  let east;
+  /** @type {any} */
+  let west;
+  /** What either has published, as "TOPIC TEXT". @type {string[]} */
+  const published = [];
+  /** @type {Map<string, import("aedes").Client>} */
+  const arrivals = new Map();
+
+  /** @type {(name: string, redisPort: number, mq?: unknown) => Promise<any>} */
+  async function startBroker(name, redisPort, mq) {
+    const agent = await site.startAgent(name);
+    const persistence = inRedis({ host: "127.0.0.1", port: redisPort });
+    const broker = await Aedes.createBroker({
+      persistence,
+      mq,
+      preConnect: (client, { clientId }, done) => done(null, !!arrivals.set(clientId, client)),
+      authorizePublish: (_client, _packet, done) => queueMicrotask(() => done(null)),
+    });
+    broker.on("publish", ({ topic, payload }) => published.push(`${topic} ${payload}`));
+    await useTwinlog(broker, { socket: site.socketOf(name), timeoutMs: 300_000 }).ready;
+    const port = await freePort();
+    const server = createServer((socket) => broker.handle(socket)).listen(port, "127.0.0.1");
+    stops.push(
+      () => server.close(),
+      promisify(broker.close.bind(broker)),
+      () => persistence.destroy(),
+    );
+    return Object.assign(broker, { port, agent });
+  }
+
+  /** Sends east a CONNECT and a retained message, and shuts its sending side. @param {string} name the ID and the topic */
+  async function sendAndLeave(name) {
+    /** @type {any[]} */
+    const packets = [
+      { cmd: "connect", clientId: name, username: "ada", password: Buffer.from("key") },
+      { cmd: "publish", topic: name, payload: "old", retain: true },
+    ];
+    const socket = connect(east.port, "127.0.0.1").end(Buffer.concat(packets.map((each) => mqttPacket.generate(each))));
+    await until(() => [arrivals.get(name)].some((client) => client && hasLeft(client)));
+    return socket;
+  }
+
+  before(async () => {
+    const port = await freePort();
+    await site
+      .start(["redis-server", "--bind", "127.0.0.1", "--port", `${port}`, "--save", ""])
+      .printed("Ready to accept");
+    await site.up(1);
+    east = await startBroker("east", port);
+    west = await startBroker("west", port, east.mq);
+    await Promise.all(["ada", "bob"].map((user) => site.twinlog(`users add ${user} --client-ids *`, "key")));
+    for (const { port } of [east, west]) await (await site.connectPatiently(port, "first")).endAsync();
+  });
+
+  after(async () => {
+    for (const stop of stops) await stop();
+    await site.close();
+  });
+
+  test("a message of QoS 2 arrives once, though its session has gone to another user", async () => {
+    for (const username of ["ada", "bob", "bob", "ada"]) {
+      const meter = await site.connectPatiently(east.port, "meter", { username, clean: false });
+      // It must not release the message.
+      meter.stream.unpipe();
+      meter.stream.write(
+        mqttPacket.generate({
+          cmd: "publish",
+          topic: "bill",
+          payload: "1",
+          qos: 2,
+          messageId: 7,
+          dup: true,
+          retain: false,
+        }),
+      );
+      await until(() => meter.stream.read());
+      meter.end(true);
+    }
+    assert.deepEqual(
+      published.filter((line) => line.startsWith("bill")),
+      ["bill 1"],
+    );
+  });
+
+  test("a departed client's retained message replaces no later value, and it is told of no refusal", async () => {
+    const topics = ["replaced", "cleared", "untouched"];
+    /** @type {(topic: string, text: string) => Promise<void>} */
+    const retain = (topic, text) =>
+      promisify(west.publish.bind(west))({ topic, payload: Buffer.from(text), retain: true });
+    for (const topic of topics) await retain(topic, "earlier");
+    const sockets = await east.agent.whilePaused(async () => {
+      const left = await Promise.all(topics.map(sendAndLeave));
+      const leftAt = Date.now();
+      await until(() => Date.now() > leftAt);
+      await Promise.all([retain("replaced", "new"), retain("cleared", "")]);
+      return left;
+    });
+    await until(() => topics.every((topic) => published.includes(`${topic} old`)));
+    const stored = await west.persistence.createRetainedStreamCombi(topics).toArray();
+    assert.deepEqual(
+      stored.map((/** @type {any} */ { topic, payload }) => `${topic} ${payload}`),
+      ["replaced new", "untouched old"],
+    );
+    for (const socket of sockets) assert.deepEqual(await socket.toArray(), []);
+  });
+
+  test("a will behind an asynchronous hook does not wait for the agent", async () => {
+    const pump = await site.connectPatiently(east.port, "pump", {
+      will: { topic: "alarm", payload: Buffer.from("gone") },
+    });
+    await east.agent.whilePaused(async () => {
+      pump.stream.destroy();
+      await until(() => !east.clients.pump);
+      await promisify(east.publish.bind(east))({ topic: "later", payload: Buffer.alloc(0) });
+      assert.ok(published.includes("alarm gone"));
+    });
+  });
+
+  test("a connection whose session has ended closes without its agent, and so acknowledges nothing for the next", async () => {
+    await site.connectPatiently(east.port, "valve", { clean: false });
+    const old = east.clients.valve;
+    await east.agent.whilePaused(async () => {
+      await site.connectPatiently(west.port, "valve");
+      assert.ok(old.closed);
+    });
+  });
+});
