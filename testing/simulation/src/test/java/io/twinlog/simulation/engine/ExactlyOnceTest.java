@@ -414,11 +414,11 @@ class ExactlyOnceTest extends EngineScenario {
         assertThat(Stream.of(tables.split(" ")).map(table -> count(table, "a"))).containsOnly(expected);
     }
 
-    /** After a power cut the epoch skips numbers. */
+    /** After a power cut the epoch skips at most one number for each second that the first one lasted. */
     private void assertFollowsOneReset(long epoch) {
         assertThat(cluster.world().trace().count(Coverage.EPOCH_PROPOSED)).isEqualTo(2);
         assertThat(epoch)
-                .isGreaterThan(1)
+                .isBetween(2L, 2 + cluster.world().now() / SECOND)
                 .isEqualTo(cluster.awaitLeader().node().engine().epoch());
     }
 }
