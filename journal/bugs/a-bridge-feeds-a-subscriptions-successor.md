@@ -1,11 +1,15 @@
-# A new subscription can get messages that waited in a bridge
+# A new subscription got what had entered a bridge since the deletion
 
-**Open.** Found by a review of [the fix for a deleted subscription's backlog](a-deleted-subscription-feeds-its-successor.md).
+**Found by** a review of [the fix for a deleted subscription's backlog](a-deleted-subscription-feeds-its-successor.md).
 
-**How it shows.** A clustered broker is dead, or its peer's bridge is far behind, while a durable subscription is deleted and made again. The new one gets what was published between the two.
+**How it showed.** A clustered broker was dead, or its peer's bridge far behind, while a durable subscription was deleted and made again. The new one got what was published between the two.
 
-**Cause.** The peers still route to that broker's copy, and keep those messages in their bridges. They reach the copy after its broker has heard of the successor.
+**Cause.** The peers still route to that broker's copy, and keep those messages in their bridges. They reached the copy after its broker had heard of the successor.
 
-**Why it is open.** A peer cannot tell a copy from a queue of the same name in that broker's `broker.xml`, which must get them. The receiver cannot tell when they were sent. A mark on each such message would do, and was not tried.
+**Fix.** A sender that knows of the deletion, and of no successor, marks the message. The receiver puts it in `$twinlog-deleted.NAME`, unless its queue is no copy, has had a consumer all along, or got a subscriber in an outage.
 
-**Test.** `ClusteredQueuesTest.aNewSubscriptionGetsNothingThatWaitedInABridge`, which is expected to fail.
+**Cost.** A property on those messages, which the sender's own consumers may see outside JMS, and a write to the journal for each successor.
+
+**What it leaves.** [Messages that were in the bridge already](a-bridge-keeps-a-deleted-backlog.md), which is open.
+
+**Tests.** In `ClusteredQueuesTest`: `aNewSubscriptionGetsNothingThatEnteredABridgeAfterTheDeletion` and `aConsumerThatStaysOnADeletedCopyGetsWhatItsPeersSend`.

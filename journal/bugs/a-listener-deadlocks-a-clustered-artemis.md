@@ -8,4 +8,6 @@
 
 **Cost.** None.
 
-**Test.** None forces that order of events.
+**Elsewhere.** A review found the same look-up in the check of a message that finds no queue. That runs under a queue's lock when a divert passes an expired message on. Both now use `Routes`.
+
+**Tests.** In `ClusteredQueuesTest`: `newsOfAConsumerDoesNotWaitForThePostOffice` and `norDoesAMessageThatFindsNoQueue`.

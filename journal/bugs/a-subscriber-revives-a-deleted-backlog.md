@@ -1,11 +1,14 @@
-# A subscriber at a deleted subscription's copy gets its backlog
+# A subscriber at a deleted subscription's copy got its backlog
 
-**Open.** Found by an independent test of [the fix for a successor on another broker](a-deleted-subscription-feeds-its-successor.md).
+**Found by** an independent test of [the fix for a successor on another broker](a-deleted-subscription-feeds-its-successor.md).
 
-**How it shows.** A durable subscription is deleted on one broker, and its client subscribes again on another, whose copy still has messages. It gets those, and what was published in between.
+**How it showed.** In an Artemis cluster, a durable subscription was deleted on one broker. Its client subscribed again on another, whose copy still had messages. It got those, and what was published in between.
 
-**Cause.** The client finds the copy and declares nothing. That [declares the subscription again as it is](an-old-deletion-ends-a-new-subscription.md).
+**Cause.** The client finds the copy and declares nothing. That [declared the subscription again](an-old-deletion-ends-a-new-subscription.md) with all its messages.
 
-**Why it is open.** The manual promises that a copy works as before until it is unused. A client that returns for its messages makes the same request as one that wants a new subscription, so a broker cannot serve both. It loses no message.
+**Fix.** A copy's only consumer begins a successor, as a declaration elsewhere does. The copy stays paused until the older messages are in `$twinlog-deleted.NAME`.
+Brokers that form no cluster work as before: there, each one's queue has its own messages, which a consumer must be able to drain.
 
-**Test.** `ClusteredQueuesTest.aNewSubscriberOfADeletedCopyGetsNoBacklog`, which is expected to fail.
+**Cost.** In an outage, a new consumer of a paused copy waits for Twinlog. A consumer that reconnects to a deleted copy counts as new.
+
+**Test.** `ClusteredQueuesTest.aNewSubscriberOfADeletedCopyGetsNoBacklog`.

@@ -12,6 +12,8 @@ import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.core.filter.Filter;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.server.RouteContextList;
+import org.apache.activemq.artemis.core.server.RoutingContext;
 import org.apache.activemq.artemis.core.server.cluster.RemoteQueueBinding;
 import org.apache.activemq.artemis.core.server.impl.QueueImpl;
 import org.apache.activemq.artemis.selector.filter.Filterable;
@@ -22,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * In an Artemis cluster, keeps the messages that a copy caught for a deleted subscription from the next one of that name. They move to
  * a queue of their own. The successor gets those that came since this broker first heard of it, from Artemis or from Twinlog.
  *
- * <p>A copy that may have been deleted is paused while it has no consumer, since Artemis would pass its messages on.
+ * <p>A copy that may have been deleted is paused while it has no consumer, since Artemis would pass its messages on. It stays so
+ * for a new consumer, until its row has been read and the old messages have moved.
  */
 final class OldBacklogs {
     static final String PREFIX = "$twinlog-deleted.";
@@ -44,13 +47,23 @@ final class OldBacklogs {
 
         @Nullable
         RemoteQueueBinding successor;
+
+        /** The deletions before the successor that a subscriber of this copy has asked for. */
+        @Nullable
+        Long awaited;
+
+        /** Its subscriber came in an outage, so peers took the subscription for deleted when it was not. */
+        boolean wasDeclaredLate;
     }
 
     private final ActiveMQServer server;
 
-    // These three go by the queue's ID.
+    // These go by the queue's ID.
     /** How often each copy's name had been deleted before it. */
     private final JournalMap deletions;
+
+    /** That count for the last successor that began without the copy's messages. */
+    private final JournalMap emptied;
 
     private final JournalMap boundaries;
     private final Map<String, Doubt> doubts = new HashMap<>();
@@ -58,11 +71,13 @@ final class OldBacklogs {
     OldBacklogs(ActiveMQServer server) {
         this.server = server;
         this.deletions = new JournalMap(server, "twinlog.queues.deletions");
+        this.emptied = new JournalMap(server, "twinlog.queues.emptied");
         this.boundaries = new JournalMap(server, "twinlog.queues.boundaries");
     }
 
     void load() {
         deletions.load();
+        emptied.load();
         boundaries.load();
     }
 
@@ -97,13 +112,46 @@ final class OldBacklogs {
         fixBoundary(copy, doubt);
     }
 
-    synchronized void onSubscriberInAnOutage(Queue copy) {
-        fixBoundary(copy, doubtOf(copy));
-        resume(copy);
+    /** A new consumer has the subscription that follows this many deletions. Those that have had the copy all along keep its messages. */
+    synchronized void onSubscriber(Queue copy, long count) {
+        if (hasSuccessor(copy, count) && pauseWithAtMost(1, copy).hasPaused) {
+            Doubt doubt = doubtOf(copy);
+            fixBoundary(copy, doubt);
+            doubt.awaited = count;
+        } else {
+            keep(copy, count);
+        }
     }
 
-    /** The row had no subscription on the copy's address, in a read that began at this moment. */
-    synchronized void onDeleted(Queue copy, long asked) {
+    synchronized boolean isAwaited(Queue copy) {
+        Doubt doubt = doubts.get(keyOf(copy));
+        return doubt != null && doubt.awaited != null;
+    }
+
+    synchronized void onSubscriberInAnOutage(Queue copy) {
+        fixBoundary(copy, doubtOf(copy));
+    }
+
+    synchronized void beforeALateDeclaration(Queue copy) {
+        doubtOf(copy).wasDeclaredLate = true;
+    }
+
+    /** The row had no subscription on the copy's address after this many deletions, in a read that began at this moment. */
+    void onDeleted(Queue copy, long count, long asked) throws Exception {
+        Long awaited;
+        synchronized (this) {
+            awaited = doubtOf(copy).awaited;
+            if (awaited == null) {
+                forgetSuccessor(copy, asked);
+            }
+        }
+        if (awaited != null && awaited != count) {
+            // The successor has been deleted too, and its consumer keeps what came for it.
+            onDeclared(copy, awaited, asked);
+        }
+    }
+
+    private void forgetSuccessor(Queue copy, long asked) {
         Doubt doubt = suspect(copy);
         if (doubt.latestNews < asked) {
             doubt.boundary = null;
@@ -119,6 +167,9 @@ final class OldBacklogs {
             moveAside(copy, boundary.get());
         }
         synchronized (this) {
+            if (boundary.isPresent() && !doubtOf(copy).wasDeclaredLate) {
+                emptied.put(keyOf(copy), Long.toString(count));
+            }
             deletions.put(keyOf(copy), Long.toString(count));
             if (doubtOf(copy).latestNews < asked) {
                 endDoubt(copy);
@@ -151,6 +202,7 @@ final class OldBacklogs {
     synchronized void forget(Queue copy) {
         endDoubt(copy);
         deletions.remove(keyOf(copy));
+        emptied.remove(keyOf(copy));
     }
 
     private void endDoubt(Queue copy) {
@@ -171,8 +223,12 @@ final class OldBacklogs {
     }
 
     private Doubt suspect(Queue copy) {
+        return pauseWithAtMost(0, copy);
+    }
+
+    private Doubt pauseWithAtMost(int consumers, Queue copy) {
         Doubt doubt = doubtOf(copy);
-        if (copy.getConsumerCount() == 0 && PAUSED.compareAndSet((QueueImpl) copy, false, true)) {
+        if (copy.getConsumerCount() <= consumers && PAUSED.compareAndSet((QueueImpl) copy, false, true)) {
             doubt.hasPaused = true;
         }
         return doubt;
@@ -202,13 +258,7 @@ final class OldBacklogs {
         if (copy.getMessageCount() == 0 && !QueueTraffic.mayHavePages(copy)) {
             return;
         }
-        SimpleString name = SimpleString.of(PREFIX + copy.getName());
-        server.createQueue(
-                QueueConfiguration.of(name)
-                        .setRoutingType(RoutingType.ANYCAST)
-                        .setAutoCreated(true)
-                        .setAutoCreateAddress(true),
-                true);
+        SimpleString name = asideOf(copy).getName();
         int moved = copy.moveReferences(
                 MOVES_AT_ONCE,
                 new Outdated(boundary, copy.getFilter()),
@@ -217,6 +267,34 @@ final class OldBacklogs {
                 server.getPostOffice().getBinding(name));
         LoggerFactory.getLogger(OldBacklogs.class)
                 .info("{} messages of a deleted subscription are now in {}", moved, name);
+    }
+
+    private Queue asideOf(Queue copy) throws Exception {
+        return server.createQueue(
+                QueueConfiguration.of(PREFIX + copy.getName())
+                        .setRoutingType(RoutingType.ANYCAST)
+                        .setAutoCreated(true)
+                        .setAutoCreateAddress(true),
+                true);
+    }
+
+    /** For a message that a peer sent to the copy after this many deletions, when it knew of no successor. */
+    void onStray(Queue copy, long count, RoutingContext route) throws Exception {
+        RouteContextList chosen = route.getContexListing().get(copy.getAddress());
+        if (chosen != null && chosen.getDurableQueues().contains(copy) && isForNobody(copy, count)) {
+            Queue aside = asideOf(copy);
+            chosen.getDurableQueues().remove(copy);
+            route.addQueue(aside.getAddress(), aside);
+        }
+    }
+
+    private synchronized boolean isForNobody(Queue copy, long count) {
+        if (!hasSuccessor(copy, count)) {
+            String last = emptied.get(keyOf(copy));
+            return last != null && Long.parseLong(last) >= count;
+        }
+        Doubt doubt = doubts.getOrDefault(keyOf(copy), new Doubt());
+        return !doubt.wasDeclaredLate && (doubt.hasPaused || copy.getConsumerCount() == 0);
     }
 
     private static String keyOf(Queue copy) {

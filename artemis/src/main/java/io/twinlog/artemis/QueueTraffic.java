@@ -101,7 +101,7 @@ final class QueueTraffic {
 
     /** Artemis makes no queue for an address if another's has that name, and would drop the message. */
     private void requireNoNamesake(SimpleString address) throws ActiveMQException {
-        Queue namesake = CompositeAddress.isFullyQualified(address) ? null : server.locateQueue(address);
+        Queue namesake = CompositeAddress.isFullyQualified(address) ? null : Routes.queue(server, address);
         if (namesake != null
                 && !namesake.getAddress().equals(address)
                 && entrances.get(namesake).isPresent()) {
@@ -243,7 +243,7 @@ final class QueueTraffic {
         return pages != null && (pages.isStorePaging() || pages.isCounterPending());
     }
 
-    private static long countWithArrivals(Queue queue) {
+    static long countWithArrivals(Queue queue) {
         queue.flushIntermediateReferences();
         synchronized (queue) {
             return queue.getMessageCount();

@@ -5,9 +5,7 @@ import java.util.function.Predicate;
 import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.api.core.management.CoreNotificationType;
 import org.apache.activemq.artemis.api.core.management.ManagementHelper;
-import org.apache.activemq.artemis.core.postoffice.AddressManager;
 import org.apache.activemq.artemis.core.postoffice.Binding;
-import org.apache.activemq.artemis.core.postoffice.impl.PostOfficeImpl;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Consumer;
 import org.apache.activemq.artemis.core.server.Queue;
@@ -18,7 +16,6 @@ import org.apache.activemq.artemis.core.server.impl.QueueImpl;
 import org.apache.activemq.artemis.core.server.management.Notification;
 import org.apache.activemq.artemis.core.server.management.NotificationListener;
 import org.apache.activemq.artemis.utils.collections.TypedProperties;
-import org.jspecify.annotations.Nullable;
 
 /** In an Artemis cluster, a copy catches messages that would have gone to another broker. It passes them on to that one's consumers. */
 record Redistribution(ActiveMQServer server, Predicate<String> isShared) implements NotificationListener {
@@ -37,7 +34,9 @@ record Redistribution(ActiveMQServer server, Predicate<String> isShared) impleme
     }
 
     void consider(String name) {
-        Queue copy = server.getConfiguration().isClustered() && isShared.test(name) ? locate(name) : null;
+        Queue copy = server.getConfiguration().isClustered() && isShared.test(name)
+                ? Routes.queue(server, SimpleString.of(name))
+                : null;
         // The messages of a non-destructive one would stay, and be passed on again after each restart.
         if (copy != null
                 && !copy.isNonDestructive()
@@ -51,19 +50,9 @@ record Redistribution(ActiveMQServer server, Predicate<String> isShared) impleme
         }
     }
 
-    private @Nullable Queue locate(String name) {
-        Binding found = routes().getBinding(SimpleString.of(name));
-        return found != null && found.getBindable() instanceof Queue queue ? queue : null;
-    }
-
-    /** A listener must not take the post office's lock, whose holder may be waiting to send news. */
-    private AddressManager routes() {
-        return ((PostOfficeImpl) server.getPostOffice()).getAddressManager();
-    }
-
     private boolean hasConsumersElsewhere(Queue copy) {
         try {
-            return routes().getDirectBindings(copy.getAddress()).stream()
+            return Routes.of(server).getDirectBindings(copy.getAddress()).stream()
                     .anyMatch(any -> any instanceof RemoteQueueBinding peer
                             && peer.getRoutingName().equals(copy.getName())
                             && peer.consumerCount() > 0);

@@ -16,7 +16,6 @@ import org.apache.activemq.artemis.core.filter.Filter;
 import org.apache.activemq.artemis.core.filter.impl.FilterImpl;
 import org.apache.activemq.artemis.core.postoffice.AddressManager;
 import org.apache.activemq.artemis.core.postoffice.Binding;
-import org.apache.activemq.artemis.core.postoffice.impl.PostOfficeImpl;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
 import org.apache.activemq.artemis.core.server.cluster.impl.RemoteQueueBindingImpl;
@@ -137,7 +136,7 @@ final class RoutingNames {
     }
 
     private void rename(SimpleString subscription, SimpleString name) {
-        AddressManager routes = ((PostOfficeImpl) server.getPostOffice()).getAddressManager();
+        AddressManager routes = Routes.of(server);
         for (Binding queue : queuesOf.getOrDefault(subscription, List.of())) {
             if (queue instanceof RemoteQueueBindingImpl
                     && !queue.getRoutingName().equals(name)) {

@@ -26,6 +26,7 @@ import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ActiveMQIllegalStateException;
 import org.apache.activemq.artemis.api.core.ActiveMQQueueExistsException;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.api.core.Message;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
@@ -38,12 +39,14 @@ import org.apache.activemq.artemis.core.security.CheckType;
 import org.apache.activemq.artemis.core.security.SecurityAuth;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.server.RoutingContext;
 import org.apache.activemq.artemis.core.server.ServerConsumer;
 import org.apache.activemq.artemis.core.server.ServerSession;
 import org.apache.activemq.artemis.core.server.cluster.RemoteQueueBinding;
 import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 import org.apache.activemq.artemis.utils.CompositeAddress;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Shares the definitions of a broker's queues with other brokers, and gives each exclusive queue to one connection among them. */
 final class SharedQueues implements AutoCloseable {
@@ -56,6 +59,7 @@ final class SharedQueues implements AutoCloseable {
     private final QueueCopies copies;
     private final Declarers declarers;
     private final OldBacklogs backlogs;
+    private final DeletionMarks marks;
     private final Redistribution redistribution;
     private final Rights.Topics topics;
     private final Permissions addresses;
@@ -108,6 +112,7 @@ final class SharedQueues implements AutoCloseable {
         this.resumedAt = new JournalMap(server, "twinlog.queues.resumedAt");
         this.defended = new JournalMap(server, "twinlog.queues.defended");
         this.backlogs = new OldBacklogs(server);
+        this.marks = new DeletionMarks(server, queues::onChange);
         this.redistribution = new Redistribution(server, name -> shared.get(name) != null);
     }
 
@@ -123,6 +128,7 @@ final class SharedQueues implements AutoCloseable {
                     .forEach(name -> clusteredCopy(name).ifPresent(backlogs::onStart));
             traffic.notePreparedTransactions();
             server.getManagementService().addNotificationListener(redistribution);
+            server.getManagementService().addNotificationListener(marks);
             server.getRemotingService().addIncomingInterceptor(returning);
             queues.start();
         }
@@ -148,6 +154,26 @@ final class SharedQueues implements AutoCloseable {
         } else if (binding.getBindable() instanceof Queue queue) {
             backlogs.forget(queue);
         }
+    }
+
+    void beforeRoute(Message message, RoutingContext route) throws ActiveMQException {
+        if (server.getConfiguration().isClustered()) {
+            try {
+                for (var mark : DeletionMarks.take(message, () -> isAnotherBroker(route.getServerSession()))
+                        .entrySet()) {
+                    Queue copy = clusteredCopy(mark.getKey()).orElse(null);
+                    if (copy != null && resumed.get(mark.getKey()) == null) {
+                        backlogs.onStray(copy, mark.getValue(), route);
+                    }
+                }
+                marks.put(message, route);
+            } catch (Exception failure) {
+                // A bridge would not send a refused message again.
+                LoggerFactory.getLogger(SharedQueues.class)
+                        .warn("A message cannot be kept from a deleted subscription", failure);
+            }
+        }
+        traffic.beforeRoute(message, route);
     }
 
     private Optional<Queue> clusteredCopy(String name) {
@@ -264,15 +290,16 @@ final class SharedQueues implements AutoCloseable {
             boolean overrules =
                     isOutdated(queue, entry) && (isOn(queue.getAddress(), other) || mayOverrule(session, queue, other));
             long deletions = entry.map(Queues.Entry::deletions).orElse(0L);
-            if (!overrules && backlogs.hasSuccessor(queue, deletions)) {
-                queues.onChange(name);
-            } else if (isClusteredCopy(queue)) {
-                backlogs.keep(queue, deletions);
+            if (isClusteredCopy(queue)) {
+                backlogs.onSubscriber(queue, deletions);
             }
             if (overrules) {
                 twinlog.await(() ->
                         queues.redeclare(name, other, own, userOf(session)).thenApply(done -> true));
                 shared.put(name, own);
+            }
+            if (backlogs.isAwaited(queue)) {
+                queues.onChange(name);
             }
         } catch (Denied overtaken) {
             throw new ActiveMQQueueExistsException(overtaken.getMessage());
@@ -396,9 +423,11 @@ final class SharedQueues implements AutoCloseable {
         // too.
         Queue before = server.locateQueue(name);
         Optional.ofNullable(before).ifPresent(traffic::forgetSubscribers);
-        String wanted = resumed.get(name);
         long asked = backlogs.now();
+        String wanted = resumed.get(name);
+        marks.beforeRead(name);
         Optional<Queues.Entry> entry = queues.read(name).join();
+        marks.afterRead(name, entry);
         String definition = definitionIn(entry);
         long deletions = entry.map(Queues.Entry::deletions).orElse(0L);
         if (wanted != null) {
@@ -408,9 +437,13 @@ final class SharedQueues implements AutoCloseable {
                     && entry.isPresent()
                     && definition == null
                     && (came == null || !queues.wasDeletedAfter(name, Long.parseLong(came)))) {
-                clusteredCopy(name).ifPresent(copy -> backlogs.keep(copy, deletions));
+                clusteredCopy(name).ifPresent(backlogs::beforeALateDeclaration);
                 queues.declare(name, wanted, Queues.UNKNOWN_USER).join();
                 definition = wanted;
+            } else if (before != null
+                    && before.getConsumerCount() > 0
+                    && (definition == null || !isOn(before.getAddress(), definition))) {
+                backlogs.resume(before);
             }
             resumed.remove(name);
             resumedAt.remove(name);
@@ -488,7 +521,7 @@ final class SharedQueues implements AutoCloseable {
             }
             backlogs.onDeclared(queue, entry.get().deletions(), asked);
         } else {
-            backlogs.onDeleted(queue, asked);
+            backlogs.onDeleted(queue, entry.get().deletions(), asked);
         }
     }
 

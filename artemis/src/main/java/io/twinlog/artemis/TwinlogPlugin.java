@@ -250,7 +250,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     @Override
     public void beforeMessageRoute(Message message, RoutingContext route, boolean direct, boolean rejectDuplicates)
             throws ActiveMQException {
-        withQueues(queues -> queues.traffic.beforeRoute(message, route));
+        withQueues(queues -> queues.beforeRoute(message, route));
     }
 
     @Override

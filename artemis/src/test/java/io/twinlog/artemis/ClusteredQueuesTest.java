@@ -15,15 +15,20 @@ import org.apache.activemq.artemis.api.core.ActiveMQNotConnectedException;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.RoutingType;
+import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.api.core.client.ClientConsumer;
 import org.apache.activemq.artemis.api.core.client.ClientMessage;
 import org.apache.activemq.artemis.api.core.client.ClientProducer;
 import org.apache.activemq.artemis.api.core.client.ClientSession;
 import org.apache.activemq.artemis.api.core.client.FailoverEventType;
+import org.apache.activemq.artemis.api.core.management.CoreNotificationType;
 import org.apache.activemq.artemis.core.client.impl.ClientSessionFactoryImpl;
 import org.apache.activemq.artemis.core.client.impl.ClientSessionInternal;
+import org.apache.activemq.artemis.core.message.impl.CoreMessage;
 import org.apache.activemq.artemis.core.server.Queue;
 import org.apache.activemq.artemis.core.server.cluster.RemoteQueueBinding;
+import org.apache.activemq.artemis.core.server.impl.RoutingContextImpl;
+import org.apache.activemq.artemis.core.server.management.Notification;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -148,29 +153,64 @@ class ClusteredQueuesTest {
     }
 
     @Test
-    @KnownBug(journal = "a-bridge-feeds-a-subscriptions-successor", failsWith = "the successor's first message")
-    void aNewSubscriptionGetsNothingThatWaitedInABridge() throws Exception {
-        QueueConfiguration subscription = QueueConfiguration.of("app.late").setAddress("jobs.late");
+    void aNewSubscriptionGetsNothingThatEnteredABridgeAfterTheDeletion() throws Exception {
+        assertThat(firstAfterAWaitInABridge("late", false)).isEqualTo("new");
+        await(() -> west.server().locateQueue("$twinlog-deleted.app.late").getMessageCount() == 2);
+    }
+
+    @Test
+    @KnownBug(journal = "a-bridge-keeps-a-deleted-backlog", failsWith = "the successor's first message")
+    void aNewSubscriptionGetsNothingThatWasInABridgeAtTheDeletion() throws Exception {
+        assertThat(firstAfterAWaitInABridge("early", true))
+                .as("the successor's first message")
+                .isEqualTo("new");
+    }
+
+    private static String firstAfterAWaitInABridge(String word, boolean isBeforeTheDeletion) throws Exception {
+        String name = "app." + word;
+        String topic = "jobs." + word;
+        QueueConfiguration subscription = QueueConfiguration.of(name).setAddress(topic);
         ClientSession subscriber = fleet.session(east, "office").start();
         share(subscriber, subscription);
-        send(west, "jobs.late", "old");
+        send(west, topic, "old");
         Queue bridge = east.server()
                 .getClusterManager()
                 .getClusterConnection("pair")
                 .getBridges()[0]
                 .getQueue();
         bridge.pause();
-        Fleet.delete(subscriber, "app.late");
-        send(east, "jobs.late", "between");
-        patiently(() -> Fleet.declare(subscriber, subscription));
-        awaitWest();
-        bridge.resume();
-        await(() -> west.server().locateQueue("app.late").getMessagesAdded() == 2);
-        send(west, "jobs.late", "new");
+        if (isBeforeTheDeletion) {
+            try (ClientSession former = fleet.session(west, "office")) {
+                former.createConsumer(name);
+                await(() -> consumersBeyond(east, name) == 1);
+                send(east, topic, "before");
+            }
+        }
+        Fleet.delete(subscriber, name);
+        if (!isBeforeTheDeletion) {
+            awaitChanges(west);
+            send(east, topic, "between");
+        }
+        share(subscriber, subscription);
 
-        assertThat(take(subscriber.createConsumer("app.late")))
-                .as("the successor's first message")
-                .isEqualTo("new");
+        bridge.resume();
+        await(() -> bridge.getMessageCount() == 0);
+        send(west, topic, "new");
+        return take(subscriber.createConsumer(name));
+    }
+
+    @Test
+    void aConsumerThatStaysOnADeletedCopyGetsWhatItsPeersSend() throws Exception {
+        ClientSession operator = fleet.session(east, "office");
+        share(operator, QueueConfiguration.of("app.stays").setAddress("jobs.stays"));
+        ClientConsumer stayer = fleet.session(west, "office").start().createConsumer("app.stays");
+        await(() -> consumersBeyond(east, "app.stays") == 1);
+        Fleet.delete(operator, "app.stays");
+        awaitChanges(west);
+
+        send(east, "jobs.stays", "later");
+
+        assertThat(take(stayer)).isEqualTo("later");
     }
 
     @Test
@@ -194,19 +234,31 @@ class ClusteredQueuesTest {
         batch.close();
     }
 
-    @Test
-    @KnownBug(journal = "a-subscriber-revives-a-deleted-backlog", failsWith = "the first message")
-    void aNewSubscriberOfADeletedCopyGetsNoBacklog() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewSubscriberOfADeletedCopyGetsNoBacklog(boolean inAnOutage) throws Exception {
+        String name = "app.revived." + inAnOutage;
+        String topic = "jobs.revived." + inAnOutage;
         ClientSession first = fleet.session(east, "office");
-        share(first, QueueConfiguration.of("app.revived").setAddress("jobs.revived"));
-        send(west, "jobs.revived", "old");
-        Fleet.delete(first, "app.revived");
+        share(first, QueueConfiguration.of(name).setAddress(topic));
+        ClientSession second = fleet.session(west, "office").start();
+        send(second, topic, "old");
+        Fleet.delete(first, name);
         awaitWest();
 
-        ClientConsumer next = fleet.session(west, "office").start().createConsumer("app.revived");
-        send(west, "jobs.revived", "new");
+        ClientConsumer next;
+        if (inAnOutage) {
+            fleet.cluster.pause("n1");
+        }
+        try {
+            next = second.createConsumer(name);
+            send(second, topic, "new");
+        } finally {
+            fleet.cluster.resume("n1");
+        }
 
-        assertThat(take(next)).as("the first message").isEqualTo("new");
+        assertThat(take(next)).isEqualTo("new");
+        await(() -> west.server().locateQueue("$twinlog-deleted." + name).getMessageCount() == 1);
     }
 
     @Test
@@ -224,11 +276,40 @@ class ClusteredQueuesTest {
         assertThat(take(subscriber.createConsumer("app.kept"))).isEqualTo("kept");
     }
 
-    /** Until it has dealt with every change so far. The first mark may be anywhere in a listing. */
+    @Test
+    void newsOfAConsumerDoesNotWaitForThePostOffice() throws Exception {
+        share(fleet.session(east, "office"), QueueConfiguration.of("app.locks").setAddress("jobs.locks"));
+        var queue = Redistribution.describe(east.server().getPostOffice().getBinding(SimpleString.of("app.locks")));
+        var listener = new Redistribution(east.server(), any -> true);
+
+        whileThePostOfficeIsLocked(
+                () -> listener.onNotification(new Notification(null, CoreNotificationType.CONSUMER_CLOSED, queue)));
+    }
+
+    @Test
+    void norDoesAMessageThatFindsNoQueue() throws Exception {
+        var traffic = new QueueTraffic(east.server(), any -> true);
+
+        whileThePostOfficeIsLocked(() -> traffic.beforeRoute(
+                new CoreMessage(1, 100).setAddress("jobs.nowhere"),
+                new RoutingContextImpl(null).setRoutingType(RoutingType.ANYCAST)));
+    }
+
+    private static void whileThePostOfficeIsLocked(BrokerTask hook) {
+        synchronized (east.server().getPostOffice()) {
+            assertThat(BrokerTask.start(east.server(), hook)).succeedsWithin(Fleet.PATIENCE);
+        }
+    }
+
     private static void awaitWest() throws Exception {
+        awaitChanges(east);
+    }
+
+    /** Until this broker's peer has dealt with every change so far. The first mark may be anywhere in a listing. */
+    private static void awaitChanges(Artemis from) throws Exception {
         for (int i = 0; i < 2; i++) {
             String mark = "jobs." + UUID.randomUUID();
-            patiently(() -> east.server().createQueue(QueueConfiguration.of(mark), true));
+            patiently(() -> from.server().createQueue(QueueConfiguration.of(mark), true));
             awaitCopies(mark);
         }
     }
@@ -262,8 +343,13 @@ class ClusteredQueuesTest {
     }
 
     private static void send(Artemis broker, String address, String text) throws Exception {
-        try (ClientSession session = fleet.session(broker, "office");
-                ClientProducer producer = session.createProducer(address)) {
+        try (ClientSession session = fleet.session(broker, "office")) {
+            send(session, address, text);
+        }
+    }
+
+    private static void send(ClientSession session, String address, String text) throws Exception {
+        try (ClientProducer producer = session.createProducer(address)) {
             producer.send(session.createMessage(true).putStringProperty("text", text));
         }
     }

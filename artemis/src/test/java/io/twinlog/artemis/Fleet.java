@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -241,6 +242,21 @@ final class Fleet {
             session.deleteQueue(queue);
             return true;
         });
+    }
+
+    /** The paused node resumes only once the broker has stopped. */
+    void stopAndEndOutage(Artemis broker) throws Exception {
+        FutureTask<Boolean> stop = new FutureTask<>(() -> {
+            broker.server().stop();
+            return true;
+        });
+        try {
+            new Thread(stop).start();
+            await(() -> broker.server().getState() == ActiveMQServer.SERVER_STATE.STOPPED);
+        } finally {
+            cluster.resume("n1");
+        }
+        stop.get();
     }
 
     <T extends AutoCloseable> T opened(T part) {

@@ -5,6 +5,7 @@ import static io.twinlog.artemis.Fleet.delete;
 import static io.twinlog.artemis.Fleet.patiently;
 import static io.twinlog.client.Columns.with;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.ChannelHandlerContext;
@@ -12,6 +13,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.twinlog.artemis.Fleet.Artemis;
 import io.twinlog.artemis.Fleet.Commits;
+import io.twinlog.bugs.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +21,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -39,7 +40,6 @@ import org.apache.activemq.artemis.core.client.impl.ClientSessionFactoryImpl;
 import org.apache.activemq.artemis.core.client.impl.ClientSessionInternal;
 import org.apache.activemq.artemis.core.remoting.impl.netty.NettyConnection;
 import org.apache.activemq.artemis.core.security.Role;
-import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
 import org.apache.activemq.artemis.core.server.ServerSession;
 import org.apache.activemq.artemis.core.server.plugin.ActiveMQServerMessagePlugin;
@@ -326,19 +326,12 @@ class SharedQueuesTest {
     private static void subscribeInAnOutageAndStopWest(String name) throws Exception {
         share(QueueConfiguration.of(name).setAddress("jobs.old"));
         ClientSession subscriber = fleet.session(west, "office");
-        FutureTask<Boolean> stop = new FutureTask<>(() -> {
-            west.server().stop();
-            return true;
-        });
         fleet.cluster.pause("n1");
         try {
             subscriber.createConsumer(name).close();
-            new Thread(stop).start();
-            await(() -> west.server().getState() == ActiveMQServer.SERVER_STATE.STOPPED);
         } finally {
-            fleet.cluster.resume("n1");
+            fleet.stopAndEndOutage(west);
         }
-        stop.get();
     }
 
     @Test
@@ -541,21 +534,7 @@ class SharedQueuesTest {
     @Test
     void aSendThatWasRefusedIsNoDuplicate() throws Exception {
         ClientSession sender = fleet.session(west, "office");
-        Queue old = west.server().createQueue(anycast("jobs.once").setDurable(false));
-        ActiveMQServerMessagePlugin replacer = new ActiveMQServerMessagePlugin() {
-            @Override
-            public void beforeSend(
-                    ServerSession session, Transaction open, Message message, boolean direct, boolean noAutoCreate) {
-                if (message.getAddress().equals("jobs.once")) {
-                    String definition = old.getQueueConfiguration()
-                            .setId(null)
-                            .setDurable(true)
-                            .toJSON();
-                    fleet.db.put("fleet_queues", with("name", "jobs.once").and("definition", definition));
-                    awaitOnWest("jobs.once", Queue::isDurable);
-                }
-            }
-        };
+        ActiveMQServerMessagePlugin replacer = replacerOf("jobs.once");
         ClientProducer producer = sender.createProducer("jobs.once");
         Message message = sender.createMessage(true).putStringProperty(Message.HDR_DUPLICATE_DETECTION_ID, "first");
         west.server().registerBrokerPlugin(replacer);
@@ -569,6 +548,39 @@ class SharedQueuesTest {
         producer.send(message);
 
         take("jobs.once");
+    }
+
+    @Test
+    @KnownBug(journal = "a-send-meets-its-queues-replacement", failsWith = "the send")
+    void aSendThatMeetsAReplacementGoesToTheNewQueue() throws Exception {
+        ClientSession sender = fleet.session(west, "office");
+        ActiveMQServerMessagePlugin replacer = replacerOf("jobs.met");
+        west.server().registerBrokerPlugin(replacer);
+        try {
+            assertThatCode(() -> send(sender, "jobs.met")).as("the send").doesNotThrowAnyException();
+        } finally {
+            west.server().unRegisterBrokerPlugin(replacer);
+        }
+        take("jobs.met");
+    }
+
+    /** Makes a queue on west, and gives a plugin that has it replaced in the middle of a send. */
+    private static ActiveMQServerMessagePlugin replacerOf(String name) throws Exception {
+        Queue old = west.server().createQueue(anycast(name).setDurable(false));
+        return new ActiveMQServerMessagePlugin() {
+            @Override
+            public void beforeSend(
+                    ServerSession session, Transaction open, Message message, boolean direct, boolean noAutoCreate) {
+                if (message.getAddress().equals(name)) {
+                    String definition = old.getQueueConfiguration()
+                            .setId(null)
+                            .setDurable(true)
+                            .toJSON();
+                    fleet.db.put("fleet_queues", with("name", name).and("definition", definition));
+                    awaitOnWest(name, Queue::isDurable);
+                }
+            }
+        };
     }
 
     @Test
