@@ -1,11 +1,13 @@
-# After an operator deletes a device's row, its ID can be live twice for minutes
+# After an operator deleted a device's row, its ID could be live twice for minutes
 
-**Open.** Found by a review.
+**Found by** a review.
 
-**How it shows.** Another connection takes the ID, and the first stays until its broker's audit gets to the row. That reads a thousand rows a second.
+**How it showed.** Another connection took the ID, and the first stayed until its broker's audit got to the row. That reads a thousand rows a second.
 
 **Cause.** A takeover tells the broker that the row names. A deleted row names none.
 
-**Why it is open.** A watch of the table would send each of the cluster's admissions to every broker, and a record on disk would make each wait for a flush. Neither was tried. `twinlog devices kick` closes a device safely.
+**Fix.** From feature level 6, a broker also watches the deletes of its own rows (`ReplacedRows`). A quarter of a second later it puts such a row back, or learns that another connection has the ID.
 
-**Test.** `RegistryRowsTest.soItIsAmongManyConnections`, which is expected to fail.
+**Cost.** One more watch for each broker, and each release comes back to its broker as a change. Takeovers cost nothing more.
+
+**Test.** `RegistryRowsTest.soItIsAmongManyConnections`.

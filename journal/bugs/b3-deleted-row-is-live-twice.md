@@ -8,4 +8,4 @@ An independent test with real brokers found it. After an operator deleted a devi
 
 **Test.** `RegistryRowsTest.anIdIsLiveOnceAfterItsRowOrTableWasRemoved`.
 
-**Cost.** Up to four reads a second for each broker. With 200,000 connections a round takes 205 s, and that the ID can be live twice for so long is [an open bug](a-deleted-row-is-found-late.md).
+**Cost.** Up to four reads a second for each broker. With 200,000 connections a round takes 205 s, so deletes are [now watched as well](a-deleted-row-is-found-late.md).

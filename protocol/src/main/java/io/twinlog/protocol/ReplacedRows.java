@@ -4,22 +4,31 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Selects the writes to a memory table that replace a row which had some text in one column. Deletes are left out.
+ * Selects the writes to a memory table that replace a row which had some text in one column.
  *
  * <p>It travels as the prefix of a {@link Command.Watch}, which begins with a null as no key does. So a node of release 0.5, or any
  * below feature level 5, refuses just that watch.
+ *
+ * @param deleted whether it selects the deletes of such rows instead, which needs feature level 6
  */
-public record ReplacedRows(String column, String text) {
+public record ReplacedRows(String column, String text, boolean deleted) {
+    public ReplacedRows(String column, String text) {
+        this(column, text, false);
+    }
+
     public List<Value> toPrefix() {
-        return List.of(Value.NULL, Value.of(column), Value.of(text));
+        return deleted
+                ? List.of(Value.NULL, Value.of(column), Value.of(text), Value.NULL)
+                : List.of(Value.NULL, Value.of(column), Value.of(text));
     }
 
     public static Optional<ReplacedRows> inPrefix(List<Value> prefix) {
-        return prefix.size() == 3
+        boolean deleted = prefix.size() == 4 && prefix.get(3) instanceof Value.Null;
+        return (prefix.size() == 3 || deleted)
                         && prefix.get(0) instanceof Value.Null
                         && prefix.get(1) instanceof Value.Text column
                         && prefix.get(2) instanceof Value.Text text
-                ? Optional.of(new ReplacedRows(column.value(), text.value()))
+                ? Optional.of(new ReplacedRows(column.value(), text.value(), deleted))
                 : Optional.empty();
     }
 

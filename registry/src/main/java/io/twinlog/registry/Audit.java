@@ -9,11 +9,13 @@ import io.twinlog.client.RowStep;
 import io.twinlog.client.Steps;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Reads the rows of a broker's connections in endless rounds, a thousand a second. Only so does it learn of a row that somebody
- * other than a registry has deleted or changed, since that leaves no notice, or of a loss while it cannot write.
+ * other than a registry has changed, since that leaves no notice, or of a loss while it cannot write. Deleted rows come out of turn.
  */
 final class Audit {
     private static final int BATCH = 250;
@@ -21,13 +23,43 @@ final class Audit {
     private static final long ROUND_PAUSE_NANOS = Duration.ofSeconds(5).toNanos();
 
     private final Registry registry;
+    private final Runnable beforeRound;
 
-    Audit(Registry registry) {
+    /** The connections whose rows were deleted. Guarded by this object. */
+    private Set<Registration> deleted = new LinkedHashSet<>();
+
+    Audit(Registry registry, Runnable beforeRound) {
+        this.beforeRound = beforeRound;
         this.registry = registry;
     }
 
     void start() {
-        registry.threads.after(ROUND_PAUSE_NANOS, () -> readFrom(0));
+        registry.threads.after(ROUND_PAUSE_NANOS, () -> {
+            beforeRound.run();
+            readFrom(0);
+        });
+    }
+
+    /** It waits a little, and again for as long as the connection has a call in flight. */
+    synchronized void onDeleted(Registration owner) {
+        if (deleted.isEmpty()) {
+            registry.threads.after(BATCH_PAUSE_NANOS, this::putDeletedBack);
+        }
+        deleted.add(owner);
+    }
+
+    private void putDeletedBack() {
+        takeDeleted().forEach(owner -> {
+            if (owner.wantsItsRow() && !owner.recheck()) {
+                onDeleted(owner);
+            }
+        });
+    }
+
+    private synchronized Set<Registration> takeDeleted() {
+        Set<Registration> taken = deleted;
+        deleted = new LinkedHashSet<>();
+        return taken;
     }
 
     private void readFrom(int place) {

@@ -7,6 +7,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.client.Watch;
 import io.twinlog.client.WatchEvent;
+import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.ReplacedRows;
 import io.twinlog.protocol.Table;
@@ -32,6 +33,9 @@ final class Presence {
 
         /** The connection was displaced, or another broker asks whether it is live. */
         void onNotice(String connection, boolean isQuestion, boolean cleanedUp);
+
+        /** Its row was deleted, by its release or by anybody. */
+        void onDeleted(String connection);
 
         /** No term will follow. */
         void onEnded(TwinlogException cause);
@@ -118,6 +122,36 @@ final class Presence {
                             ? CompletableFuture.failedFuture(lackOfLevel())
                             : next.add(programs.clients, List.of(Value.of(broker)), event -> {});
                 });
+    }
+
+    /** Begins to watch for deletes, unless it does. That needs feature level 6, so call it now and then. */
+    synchronized void watchDeletes() {
+        Watches present = watches;
+        if (present == null || !present.started || present.over || present.hasDeletes) {
+            return;
+        }
+        present.hasDeletes = true;
+        var unused = present.add(programs.clients, new ReplacedRows("broker", broker, true).toPrefix(), this::onDeletes)
+                .whenComplete((watching, error) -> {
+                    synchronized (this) {
+                        present.hasDeletes = error == null;
+                        if (present.over) {
+                            present.close();
+                        }
+                    }
+                });
+    }
+
+    /** The rows of an ended lease are left to the next term. The audit's rounds make up for a gap. */
+    private void onDeletes(WatchEvent event) {
+        if (event instanceof WatchEvent.Changes batch) {
+            for (WatchEvent.Change change : batch.changes()) {
+                if (change.cause() != DeleteCause.LEASE
+                        && change.row().value("connection") instanceof Value.Text connection) {
+                    events.onDeleted(connection.value());
+                }
+            }
+        }
     }
 
     static TwinlogException lackOfLevel() {
@@ -295,6 +329,7 @@ final class Presence {
         private final List<Watch> all = new ArrayList<>();
         private boolean started;
         private boolean over;
+        private boolean hasDeletes;
 
         CompletableFuture<Boolean> add(String table, List<Value> prefix, Consumer<WatchEvent> listener) {
             return db.watchAsync(table, prefix, null, event -> {
@@ -317,6 +352,8 @@ final class Presence {
                 if (over || !succeeded) {
                     close();
                     replace();
+                } else {
+                    watchDeletes();
                 }
             }
         }

@@ -268,12 +268,18 @@ public final class Registration {
         rival = cannotWrite && !isOwn ? owner : null;
     }
 
-    /** Puts its row back if that is gone, or learns that it has lost its ID. */
-    private void recheck() {
-        if (isAtRest()) {
-            busy = true;
-            registry.repairs.add(this);
+    /** Puts its row back if that is gone, or learns that it has lost its ID. Returns false if it cannot now. */
+    synchronized boolean recheck() {
+        if (!isAtRest()) {
+            return false;
         }
+        busy = true;
+        registry.repairs.add(this);
+        return true;
+    }
+
+    synchronized boolean wantsItsRow() {
+        return state == State.ADMITTING || state == State.LIVE;
     }
 
     private boolean isAtRest() {

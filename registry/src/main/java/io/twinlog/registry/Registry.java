@@ -114,7 +114,7 @@ public final class Registry implements AutoCloseable {
             Registry registry = new Registry(this);
             return registry.presence.open(ttl).thenApply(opened -> {
                 registry.connections.beginIdsWith(registry.term().lease.id().toString());
-                new Audit(registry).start();
+                registry.audit.start();
                 return registry;
             });
         }
@@ -134,6 +134,7 @@ public final class Registry implements AutoCloseable {
     volatile boolean restoresFail;
 
     private final Presence presence;
+    private final Audit audit;
     private final Executor listeners;
     private final List<Runnable> termListeners = new CopyOnWriteArrayList<>();
     private final Set<Runnable> retries = Collections.synchronizedSet(new LinkedHashSet<>());
@@ -150,6 +151,7 @@ public final class Registry implements AutoCloseable {
         repairs = new Repairs(threads);
         timeoutNanos = db.timeout().toNanos();
         presence = new Presence(db, programs, builder.broker, new PresenceEvents());
+        audit = new Audit(this, presence::watchDeletes);
         listeners = threads.newListenerQueue();
         ended = threads.newFuture();
     }
@@ -337,6 +339,14 @@ public final class Registry implements AutoCloseable {
                 named.vouch();
             } else if (named != null) {
                 named.onDisplaced(cleanedUp);
+            }
+        }
+
+        @Override
+        public void onDeleted(String connection) {
+            Registration named = connections.find(connection);
+            if (named != null && named.wantsItsRow()) {
+                audit.onDeleted(named);
             }
         }
 

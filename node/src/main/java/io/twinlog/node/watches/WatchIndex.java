@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,12 @@ final class WatchIndex {
 
         /** The watches of replaced rows, by column and value. */
         final Int2ObjectHashMap<Map<Prefix, WatchGroup>> ofReplaced = new Int2ObjectHashMap<>();
+
+        final Int2ObjectHashMap<Map<Prefix, WatchGroup>> ofDeleted = new Int2ObjectHashMap<>();
+
+        Int2ObjectHashMap<Map<Prefix, WatchGroup>> byColumn(boolean ofDeletes) {
+            return ofDeletes ? ofDeleted : ofReplaced;
+        }
     }
 
     /** Part of an array, compared by its bytes. */
@@ -84,8 +91,7 @@ final class WatchIndex {
         List<WatchStream> all = new ArrayList<>();
         for (Prefixes prefixes : tables.values()) {
             prefixes.groups.values().forEach(group -> all.addAll(group.watches));
-            prefixes.ofReplaced
-                    .values()
+            Stream.concat(prefixes.ofReplaced.values().stream(), prefixes.ofDeleted.values().stream())
                     .forEach(byValue -> byValue.values().forEach(group -> all.addAll(group.watches)));
         }
         return all;
@@ -109,9 +115,9 @@ final class WatchIndex {
         if (left == null && watch.column == WatchStream.BY_KEY) {
             prefixes.groupsOfLength.decrementAndGet(watch.prefix.length);
         } else if (groups.isEmpty()) {
-            prefixes.ofReplaced.remove(watch.column);
+            prefixes.byColumn(watch.ofDeletes).remove(watch.column);
         }
-        if (prefixes.groups.isEmpty() && prefixes.ofReplaced.isEmpty()) {
+        if (prefixes.groups.isEmpty() && prefixes.ofReplaced.isEmpty() && prefixes.ofDeleted.isEmpty()) {
             tables.remove(watch.table.id());
         }
     }
@@ -119,7 +125,7 @@ final class WatchIndex {
     private static Map<Prefix, WatchGroup> groupsFor(WatchStream watch, Prefixes prefixes) {
         return watch.column == WatchStream.BY_KEY
                 ? prefixes.groups
-                : prefixes.ofReplaced.computeIfAbsent(watch.column, (int _) -> new LinkedHashMap<>());
+                : prefixes.byColumn(watch.ofDeletes).computeIfAbsent(watch.column, (int _) -> new LinkedHashMap<>());
     }
 
     /** @param oldRows is asked only if a watched row of a memory table has changed */
@@ -133,8 +139,9 @@ final class WatchIndex {
                     if (!prefixes.groups.isEmpty()) {
                         collect(record, write, decoder, prefixes, news);
                     }
-                    if (!prefixes.ofReplaced.isEmpty() && write.valueLength() != Writes.NONE) {
-                        collectReplaced(record, write, decoder, prefixes, news);
+                    var byColumn = prefixes.byColumn(write.valueLength() == Writes.NONE);
+                    if (!byColumn.isEmpty()) {
+                        collectReplaced(record, write, decoder, byColumn, news);
                     }
                 } else if (write.tableId() == TableRef.NOTES.id()) {
                     collectInvalidation(record, write, news);
@@ -173,7 +180,11 @@ final class WatchIndex {
     }
 
     private static void collectReplaced(
-            MemoryEntry record, Writes write, Decoder decoder, Prefixes prefixes, News news) {
+            MemoryEntry record,
+            Writes write,
+            Decoder decoder,
+            Int2ObjectHashMap<Map<Prefix, WatchGroup>> byColumn,
+            News news) {
         ByteSource old = decoder.oldImage();
         int length = old.readInt();
         if (length == Writes.NONE) {
@@ -181,9 +192,9 @@ final class WatchIndex {
         }
         byte[] array = old.array();
         int start = StoredRow.columnStart(array, old.position(), 0);
-        for (int column = 0, left = prefixes.ofReplaced.size(); left > 0 && start < old.position() + length; column++) {
+        for (int column = 0, left = byColumn.size(); left > 0 && start < old.position() + length; column++) {
             int end = Values.end(array, start);
-            Map<Prefix, WatchGroup> groups = prefixes.ofReplaced.get(column);
+            Map<Prefix, WatchGroup> groups = byColumn.get(column);
             if (groups != null) {
                 left--;
                 WatchGroup group = groups.get(new Prefix(array, start, end));

@@ -97,8 +97,9 @@ public final class WatchService implements AutoCloseable {
         Table dropped =
                 after.epoch() == applied.epoch() ? past().droppedAfter(after.position(), command.table()) : null;
         Table table = dropped != null ? dropped : schema().table(command.table());
-        Optional<ReplacedRows> replaced =
-                ReplacedRows.inPrefix(command.prefix()).filter(_ -> logs.featureLevel() >= FeatureLevel.RELEASE_0_6);
+        Optional<ReplacedRows> replaced = ReplacedRows.inPrefix(command.prefix())
+                .filter(rows ->
+                        logs.featureLevel() >= (rows.deleted() ? FeatureLevel.RELEASE_0_7 : FeatureLevel.RELEASE_0_6));
         int column = replaced.map(rows -> rows.columnIn(table)).orElse(WatchStream.BY_KEY);
         byte[] prefix = replaced.map(ReplacedRows::encodedText).orElseGet(() -> encodePrefix(table, command, after));
         if (after.compareTo(applied) > 0) {
@@ -110,7 +111,14 @@ public final class WatchService implements AutoCloseable {
         Map<Long, WatchStream> siblings = byConnection.computeIfAbsent(connection, _ -> new LinkedHashMap<>());
         Failure.checkLimit(siblings.size() + 1L, Limits.WATCHES_PER_CONNECTION, "watches on a connection");
         cancel(connection, sequence);
-        WatchStream watch = new WatchStream(connection, sequence, table, column, prefix, after.position());
+        WatchStream watch = new WatchStream(
+                connection,
+                sequence,
+                table,
+                column,
+                replaced.filter(ReplacedRows::deleted).isPresent(),
+                prefix,
+                after.position());
         if (!heapBytes.hasRoom(connection.principal(), watch.heapBytes())) {
             throw ErrorCode.OVERLOADED.failure("the prefixes of this node's watches are too long for it to take more");
         }

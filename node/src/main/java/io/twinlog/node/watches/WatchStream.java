@@ -18,6 +18,8 @@ final class WatchStream {
     final Table table;
     /** The column by which it watches replaced rows, or {@link #BY_KEY}. */
     final int column;
+    /** Whether it watches the deletes of those rows instead. */
+    final boolean ofDeletes;
     /** The start of its keys, or its value of that column. */
     final byte[] prefix;
 
@@ -34,11 +36,19 @@ final class WatchStream {
     @Nullable
     Table told;
 
-    WatchStream(ClientConnection connection, long sequence, Table table, int column, byte[] prefix, long after) {
+    WatchStream(
+            ClientConnection connection,
+            long sequence,
+            Table table,
+            int column,
+            boolean ofDeletes,
+            byte[] prefix,
+            long after) {
         this.connection = connection;
         this.sequence = sequence;
         this.table = table;
         this.column = column;
+        this.ofDeletes = ofDeletes;
         this.prefix = prefix;
         this.position = after;
         this.sentThrough = after;

@@ -10,7 +10,6 @@ import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Row;
 import io.twinlog.client.Scan;
@@ -148,7 +147,6 @@ class RegistryRowsTest {
     }
 
     @Test
-    @KnownBug(journal = "a-deleted-row-is-found-late", failsWith = "whether both are live")
     void soItIsAmongManyConnections() {
         Registry east = open("east", cluster.connect());
         for (int batch = 0; batch < 40; batch++) {

@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class ReplacedRowsTest extends EngineScenario {
-    private static final List<ReplacedRows> FILTERS =
-            List.of(new ReplacedRows("left", "x"), new ReplacedRows("left", ""), new ReplacedRows("right", "x"));
+    private static final List<ReplacedRows> FILTERS = List.of(
+            new ReplacedRows("left", "x"),
+            new ReplacedRows("left", ""),
+            new ReplacedRows("right", "x"),
+            new ReplacedRows("left", "x", true));
 
     @Test
     void liveOrResumedItGetsItsPartOfWhatAWatchOfTheWholeTableGets() {
@@ -47,7 +50,7 @@ class ReplacedRowsTest extends EngineScenario {
             List<WatchEvent.Change> resumed = watch("owned", filter.toPrefix(), start);
             cluster.runFor(SECOND);
             assertThat(all.stream()
-                            .filter(change -> change.newRow() != null && change.oldRow() != null)
+                            .filter(change -> (change.newRow() == null) == filter.deleted() && change.oldRow() != null)
                             .filter(change ->
                                     change.oldRow().value(filter.column()).equals(Value.of(filter.text())))
                             .toList())
