@@ -8,12 +8,14 @@ import io.twinlog.broker.Request;
 import io.twinlog.broker.Resumption;
 import io.twinlog.server.json.Json;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -32,6 +34,11 @@ final class AdapterDevices {
 
     /** Those that were checked, until they have their IDs or are withdrawn. */
     private final Map<String, Device> admissions = new HashMap<>();
+
+    /** What waits for the key of the tickets. Devices must reach the broker in the order in which they came. */
+    private final Queue<Waiting> keyless = new ArrayDeque<>();
+
+    private record Waiting(Consumer<Tickets> begin, Reply reply) {}
 
     private long lastAdmission;
 
@@ -112,10 +119,14 @@ final class AdapterDevices {
                 action.accept(new Device(known, sharesTopics));
             }
         };
-        if (tickets.state() == CompletableFuture.State.SUCCESS) {
+        if (tickets.state() == CompletableFuture.State.SUCCESS && keyless.isEmpty()) {
             begin.accept(tickets.resultNow());
         } else {
-            link.when(tickets, begin, reply::refuse);
+            keyless.add(new Waiting(begin, reply));
+            link.when(
+                    tickets,
+                    known -> keyless.remove().begin.accept(known),
+                    error -> keyless.remove().reply.refuse(error));
         }
     }
 

@@ -105,6 +105,7 @@ public final class Broker implements AutoCloseable {
     private final SessionAudit sessionAudit;
     private final UnlistedSessions unlistedSessions;
     private final Consumer<String> refusals = warningsNowAndThen();
+    private final AtomicLong turns = new AtomicLong();
     private final AtomicBoolean isMakingTables = new AtomicBoolean();
     /** Replaced when the nodes have become another cluster, as after a restore. */
     private volatile Twinlog db;
@@ -152,6 +153,10 @@ public final class Broker implements AutoCloseable {
 
     public String name() {
         return settings.name;
+    }
+
+    long nextTurn() {
+        return turns.incrementAndGet();
     }
 
     String tables() {

@@ -92,9 +92,10 @@ public final class Connection {
             this.attachment = broker.eventualAttachment();
         } else {
             long cameAt = System.nanoTime();
+            long turn = kind == Login.Kind.PASSWORD_ONCE ? broker.nextTurn() : 0;
             this.attachment = broker.attachment();
-            this.arrival = attachment.thenApply(
-                    open -> open.registry().arrive().backdated(Duration.ofNanos(System.nanoTime() - cameAt)));
+            this.arrival = attachment.thenApply(open ->
+                    open.registry().arrive().inTurn(turn).backdated(Duration.ofNanos(System.nanoTime() - cameAt)));
         }
         this.login = new Login(kind, request.user(), request.password(), request.clientId(), events);
     }

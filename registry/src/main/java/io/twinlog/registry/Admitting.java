@@ -78,6 +78,8 @@ final class Admitting {
             return;
         }
         Registration registration = new Registration(registry, clientId, yields, claimant, listener, arguments);
+        registration.turn = arrival.turn;
+        registration.cameAt = arrival.time;
         registration.isMarked = !leavesCleanUp && registry.watchesReplacedRows();
         TwinlogException end = registry.enrol(registration);
         if (end != null) {
@@ -155,7 +157,7 @@ final class Admitting {
                     }
                     if (error != null) {
                         fail(error);
-                    } else if (result == null || !isWanted() || !arrival.isPrompt()) {
+                    } else if (result == null || !isWanted() || !(arrival.isPrompt() || ownerCameFirst(result))) {
                         refuse(
                                 "this admission was delayed, and another connection may have taken the client ID meanwhile");
                     } else {
@@ -164,6 +166,14 @@ final class Admitting {
                         send();
                     }
                 });
+    }
+
+    private boolean ownerCameFirst(Result look) {
+        return look.row(registry.programs.lookedAt)
+                .filter(row -> !row.isNull("connection"))
+                .map(row -> registry.connections.find(row.getString("connection")))
+                .filter(arrival::isAfter)
+                .isPresent();
     }
 
     private void refuse(String reason) {

@@ -16,14 +16,18 @@ public final class Arrival {
 
     final Registry registry;
     final Version seen;
-    private final long time;
+    final long time;
+    /** See {@link #inTurn}. Zero if it has none. */
+    final long turn;
+
     final @Nullable Claimant claimant;
 
     Arrival(Registry registry) {
-        this(registry, registry.seen.latest(), registry.threads.now(), null);
+        this(registry, registry.seen.latest(), registry.threads.now(), 0, null);
     }
 
-    private Arrival(Registry registry, Version seen, long time, @Nullable Claimant claimant) {
+    private Arrival(Registry registry, Version seen, long time, long turn, @Nullable Claimant claimant) {
+        this.turn = turn;
         this.registry = registry;
         this.seen = seen;
         this.time = time;
@@ -40,7 +44,20 @@ public final class Arrival {
         if (!registry.programs.byUser) {
             throw new IllegalStateException("only a registry that was opened with byUser() can admit as a user");
         }
-        return new Arrival(registry, seen, time, user);
+        return new Arrival(registry, seen, time, turn, user);
+    }
+
+    /**
+     * The same arrival, with its number in the order in which this broker's devices came, from one. However late it is admitted, it may
+     * displace a connection of this registry that came before it.
+     */
+    public Arrival inTurn(long number) {
+        return new Arrival(registry, seen, time, number, claimant);
+    }
+
+    /** A device that had waited for long before it got its turn may have come first all the same. */
+    boolean isAfter(Registration owner) {
+        return owner.turn != 0 && owner.turn < turn && owner.cameAt - time <= promptNanos();
     }
 
     /**
@@ -53,7 +70,9 @@ public final class Arrival {
                 registry.programs.look,
                 Arguments.of(clientId),
                 (result, error) -> noted.complete(
-                        result != null && isPrompt() ? new Arrival(registry, result.version(), time, claimant) : this));
+                        result != null && isPrompt()
+                                ? new Arrival(registry, result.version(), time, turn, claimant)
+                                : this));
         return noted;
     }
 
@@ -63,7 +82,8 @@ public final class Arrival {
         if (came - time >= 0) {
             return this;
         }
-        return new Arrival(registry, time - came <= promptNanos() ? seen : registry.seen.at(came), came, claimant);
+        return new Arrival(
+                registry, time - came <= promptNanos() ? seen : registry.seen.at(came), came, turn, claimant);
     }
 
     /** Whether the device has waited so long that it may have given up, and then caused this version elsewhere. */

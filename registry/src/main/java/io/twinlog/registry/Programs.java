@@ -150,8 +150,10 @@ final class Programs {
     final Prepared free;
     /** It takes the arguments of a release. */
     final Program cleanUpAlone;
-    /** This program is run only for its version, which is later than the present owner's. */
+    /** This program's version is later than the present owner's. */
     final Prepared look;
+
+    final RowStep lookedAt;
 
     private final String broker;
     private final Columns addedValues;
@@ -228,7 +230,7 @@ final class Programs {
         cleanUpAlone = cleaning.toProgram();
 
         Steps looking = new Steps();
-        looking.get(clients, ID).quiet();
+        lookedAt = looking.get(clients, ID);
         look = looking.prepare();
     }
 

@@ -46,6 +46,10 @@ public final class Registration {
     long number;
     int place;
 
+    // Those of its arrival, which are set before anybody can find it.
+    long turn;
+    long cameAt;
+
     /** Whether its ID has the {@link Programs#MARK}. It is set before anybody has that ID. */
     boolean isMarked;
 

@@ -167,6 +167,22 @@ class RegistryRowsTest {
     }
 
     @Test
+    void aLateAdmissionDisplacesOnlyItsBrokersEarlierArrivals() {
+        Registry east = open("east", db);
+        var arrivals = IntStream.rangeClosed(1, 3)
+                .mapToObj(turn -> east.arrive().inTurn(turn))
+                .toList();
+        cluster.runFor(20 * SECOND);
+        cluster.await(arrivals.get(0).admitAsync("device", Arguments.none(), losses::add));
+        Admission last = cluster.await(arrivals.get(2).admitAsync("device", Arguments.none(), losses::add));
+        var overtaken = arrivals.get(1).admitAsync("device", Arguments.none(), losses::add);
+        cluster.runFor(SECOND);
+
+        assertThat(overtaken.exceptionNow()).hasMessageContaining("was delayed");
+        assertThat(connections(CLIENTS)).containsExactly(last.registration().connection());
+    }
+
+    @Test
     void aRowThatIsPutBackIsNoLargerThanItWas() {
         Registry east = open("east", db);
         cluster.await(east.admitAsync("earlier", Arguments.none(), losses::add))
