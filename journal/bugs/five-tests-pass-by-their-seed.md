@@ -1,14 +1,16 @@
-# Five simulated tests pass only in some orders of events
+# Five simulated tests passed only in some orders of events
 
-**Open.** Found when one more read at a node's start shifted the simulator's random numbers. Moving that read made them pass again, and mended nothing.
+**Open** for one of them.
 
-**How it shows.** Two of them may show bugs of the product:
+**Found** when one more read at a node's start shifted the simulator's random numbers. Two showed bugs of the product, and three were wrong.
 
-- `SickMachineTest.theLeadLeavesAMachineWithAFifthOfAProcessor`: the lead stayed on a starved machine for 5 s, in 1 seed of 30.
-- `LargeEntriesTest.aCopyEndsThoughTheyComeFasterThanItsLinkCarriesThem`: a restarted seat was still copying after 100 large commits.
+| test | failed on | cause | what was done |
+| --- | --- | --- | --- |
+| `LargeEntriesTest.aCopyEndsThoughTheyComeFasterThanItsLinkCarriesThem` | 15 seeds of about 30 | The leader stopped [waiting for a joiner](large-entries-outrun-a-joiner.md) once it had caught up. The entries that give it a vote then queued behind large ones | `JoinerPacer` waits until the joiner is up |
+| `SickMachineTest.theLeadLeavesAMachineWithAFifthOfAProcessor` | 1 of about 30 | An examination needs two late rounds of probes close together. Rounds were 75 to 125 ms apart, so they kept partly in step with a period of 100 ms, and it began 1.9 s late | **Open** |
+| `PlacesTest.aWatchThatWaitsForItsTurnIsPausedAndNotCutOff` | 20 of 32 | A node that had no change log yet turned the crowd away, and then had room for the watch | The test waits for every change log |
+| Two tests of hung disks in `KeyedCallTest` | 13 of 32 | They hung the disks when a watch told the client of a commit, which could be after it was settled | They hang them in the event that publishes it |
 
-In `PlacesTest.aWatchThatWaitsForItsTurnIsPausedAndNotCutOff` the watch was not paused when the test looked. In two tests of hung disks in `KeyedCallTest` the call succeeded.
+**Cost.** In a stream of large entries, calls wait for a joiner during a few more entries.
 
-**Cause.** Not traced.
-
-**Test.** None is expected to fail, since each passes with its own seed.
+**Test.** The same five, with the same limits and seeds. Each takes `-Dseed`.

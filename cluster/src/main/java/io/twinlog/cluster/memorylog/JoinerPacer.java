@@ -52,7 +52,10 @@ final class JoinerPacer {
         return true;
     }
 
+    /** One that has just caught up still needs the entries that give it a vote. */
     private Stream<Peer> joiners() {
-        return peers.present().stream().filter(peer -> !peer.standing().memoryCaughtUp());
+        return peers.present().stream()
+                .filter(peer ->
+                        !peer.standing().memoryCaughtUp() || !peer.standing().up());
     }
 }

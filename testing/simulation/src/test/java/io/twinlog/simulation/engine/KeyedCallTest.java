@@ -31,6 +31,7 @@ import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.transactions.state.MemoryState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,19 @@ class KeyedCallTest extends EngineScenario {
 
     private static CompletableFuture<Result> claim(Twinlog client, String table, long owner) {
         return keyed(client, "claim-" + owner, steps -> steps.put(table, row("id", owner)));
+    }
+
+    private CompletableFuture<Result> claimAndHangTheDisksOnceItIsPublished() {
+        await(claim(db, DISK, 1));
+        // The note of its version is written in the background.
+        cluster.runFor(SECOND);
+        MemoryState memory = manager().node().engine().memory();
+        long before = memory.committed().publishedDiskIndex();
+        CompletableFuture<Result> call = claim(db.withTimeout(Duration.ofSeconds(1)), DISK, 2);
+        assertThat(cluster.world().runUntil(() -> memory.committed().publishedDiskIndex() > before, SECOND))
+                .isTrue();
+        hangFlushes(FOR_EVER);
+        return call;
     }
 
     private static void assertSame(Result again, Result first) {
@@ -431,9 +445,7 @@ class KeyedCallTest extends EngineScenario {
 
     @Test
     void aDiskRequestEndsNearItsDeadlineThoughTheDisksHangJustAfterItsCommit() {
-        await(claim(db, DISK, 1));
-        await(db.watchAsync(DISK, List.of(), null, _ -> hangFlushes(FOR_EVER)));
-        CompletableFuture<Result> call = claim(db.withTimeout(Duration.ofSeconds(1)), DISK, 2);
+        CompletableFuture<Result> call = claimAndHangTheDisksOnceItIsPublished();
         cluster.runFor(1500 * MILLISECOND);
         assertThat(call).isDone();
         assertFails(call, ErrorCode.UNKNOWN_OUTCOME, "did not answer in time");
@@ -573,10 +585,7 @@ class KeyedCallTest extends EngineScenario {
 
     @Test
     void aDiskRequestThatIsPublishedButNotSettledSaysThatItHasCommitted() {
-        await(claim(db, DISK, 1));
-        await(db.watchAsync(DISK, List.of(), null, _ -> hangFlushes(FOR_EVER)));
-
-        assertFails(claim(db.withTimeout(Duration.ofSeconds(1)), DISK, 2), ErrorCode.UNKNOWN_OUTCOME, "committed");
+        assertFails(claimAndHangTheDisksOnceItIsPublished(), ErrorCode.UNKNOWN_OUTCOME, "committed");
     }
 
     @Test

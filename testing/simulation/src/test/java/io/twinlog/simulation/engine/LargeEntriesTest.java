@@ -67,7 +67,9 @@ class LargeEntriesTest extends EngineScenario {
         }
 
         assertThat(joiner.ready())
-                .as("ready while the large entries still come")
+                .as(
+                        "ready while the large entries still come, but: %s",
+                        joiner.node().cluster().status().waitingFor())
                 .isTrue();
     }
 }

@@ -144,6 +144,10 @@ class PlacesTest extends EngineScenario {
 
     @Test
     void aWatchThatWaitsForItsTurnIsPausedAndNotCutOff() {
+        // A node that has no change log yet turns the crowd away, and then has room for the watch.
+        cluster.nodes()
+                .forEach(node -> cluster.await(
+                        "a change log", () -> node.node().disk().changeLog().hasBegun()));
         Version start = await(increment(db, "a", DISK)).version();
         Watch watch = await(connectWithoutRetries().watchAsync(List.of(DISK), null, _ -> {}));
         Command never = changesBetween(start, new Version(start.epoch(), start.position() + 1_000_000));
