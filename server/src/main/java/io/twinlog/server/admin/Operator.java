@@ -19,10 +19,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's requests, made through a client, for HTTP and the command line alike. */
@@ -77,16 +77,16 @@ public final class Operator {
             long askedAt = System.nanoTime();
             CompletableFuture<VerifyReport> asked = new Operator(client.withTimeout(COMPARISON_TIMEOUT))
                     .askLockManager(action, argument, VerifyReport.class, CompletableFuture.completedFuture(seen));
-            return asked.handle((report, error) -> {
-                        if (error != null && System.nanoTime() - askedAt >= COMPARISON_TIMEOUT.toNanos()) {
-                            return verify();
-                        }
-                        boolean passing = error == null ? report.cutShort() : isUnavailable(error);
-                        return passing && repeats < MOST_REPEATS
-                                ? pause(repeats).thenCompose(_ -> verify(action, argument, repeats + 1))
-                                : asked;
-                    })
-                    .thenCompose(Function.identity());
+            return asked.handle((_, error) -> Optional.ofNullable(error)).thenCompose(error -> {
+                if (error.isPresent() && System.nanoTime() - askedAt >= COMPARISON_TIMEOUT.toNanos()) {
+                    return verify();
+                }
+                boolean passing = error.map(Operator::isUnavailable)
+                        .orElseGet(() -> asked.join().cutShort());
+                return passing && repeats < MOST_REPEATS
+                        ? pause(repeats).thenCompose(_ -> verify(action, argument, repeats + 1))
+                        : asked;
+            });
         });
     }
 
