@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.admission.MemoryPool;
 import io.twinlog.transactions.admission.Permit;
@@ -53,13 +54,31 @@ class AnswerWriterTest {
         assertThat(writer.shouldWait(answer(200, RESULTS, new Version(1, 7)))).isFalse();
     }
 
-    /** Answers a request on a new connection. */
+    /** Below feature level 6, no room is taken before the commit. */
+    @Test
+    @KnownBug(journal = "k11-http-answer-without-room", failsWith = "this node has no room for its results")
+    void aWriteThatHasCommittedIsAnsweredThoughSlowReadersHeldAllTheRoom() {
+        Permit.Place slowReader = pool.beside().newPlace();
+        slowReader.ask();
+        slowReaders.add(2L * POOL_BYTES);
+        EmbeddedChannel channel = send(RESULTS, new Version(1, 7));
+        slowReaders.add(-2L * POOL_BYTES);
+        slowReader.leave();
+
+        assertThat(bodyOf(channel)).isEqualTo(RESULTS);
+    }
+
     private EmbeddedChannel send(String text) {
+        return send(text, null);
+    }
+
+    /** Answers a request on a new connection. */
+    private EmbeddedChannel send(String text, @Nullable Version wrote) {
         EmbeddedChannel channel = new EmbeddedChannel();
         new AnswerWriter(channel, pool, failure -> answer(failure.code().httpStatus(), failure.toString(), null))
                 .send(
                         new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/tx"),
-                        answer(200, text, null),
+                        answer(200, text, wrote),
                         false,
                         true,
                         () -> {});

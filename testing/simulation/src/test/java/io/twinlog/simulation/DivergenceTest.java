@@ -165,6 +165,7 @@ class DivergenceTest extends TamperedCluster {
                 "it catches up", () -> victim.node().cluster().status().memory().appliedIndex() >= noted);
 
         // At this level it takes a second comparison.
+        long dueAt = cluster.world().now() + 20 * SECOND;
         cluster.await("the right row", () -> {
             assertThat(isRight.getAsBoolean()
                             || !victim.ready()
@@ -173,6 +174,7 @@ class DivergenceTest extends TamperedCluster {
                     .isTrue();
             return isRight.getAsBoolean();
         });
+        assertThat(cluster.world().now()).as("the time of the rebuild").isLessThan(dueAt);
         cluster.await(
                 "the table is served",
                 () -> victim.ready() && status(victim).waitingFor().isEmpty());
