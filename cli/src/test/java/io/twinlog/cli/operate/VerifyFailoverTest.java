@@ -1,5 +1,7 @@
 package io.twinlog.cli.operate;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.twinlog.cli.operate.Fixtures.createTables;
 import static io.twinlog.cli.operate.Fixtures.row;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,8 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(300)
 class VerifyFailoverTest {
-    @Test
-    void aComparisonOutlivesItsLockManagersTerm(@TempDir Path folder) throws Exception {
+    @ParameterizedTest @ValueSource(booleans = {false, true}) void aComparisonOutlivesItsLockManagersTerm(boolean killed, @TempDir Path folder) throws Exception {
         try (LocalCluster cluster = LocalCluster.up(folder, 3);
                 Twinlog db = Fixtures.connect(cluster)) {
             createTables(db);
@@ -33,9 +34,9 @@ class VerifyFailoverTest {
 
             CompletableFuture<VerifyReport> report = operator.verify();
             Thread.sleep(300);
-            cluster.pause(first);
+            if (killed) { cluster.kill(first); } else { cluster.pause(first);
             db.put("clients", row("after the failover"));
-            cluster.resume(first);
+            cluster.resume(first); }
 
             assertThat(report.join().nodes())
                     .filteredOn(node -> !node.node().equals(first))

@@ -33,9 +33,6 @@ public final class Operator {
     /** A declaration that is refused for this long lacks a majority, and must not lie in wait for one. */
     private static final Duration DECLARATION_TIMEOUT = Duration.ofMinutes(1);
 
-    /** A comparison outlives this, and the next call joins it, or finds that its lock manager has gone. */
-    private static final Duration COMPARISON_TIMEOUT = Duration.ofMinutes(1);
-
     private static final int MOST_REPEATS = 5;
 
     private static final Duration SECOND_OPINION_TIMEOUT = Duration.ofSeconds(2);
@@ -73,29 +70,29 @@ public final class Operator {
     }
 
     private CompletableFuture<VerifyReport> verify(String action, String argument, int repeats) {
-        return status().thenCompose(seen -> {
-            long askedAt = System.nanoTime();
-            CompletableFuture<VerifyReport> asked = new Operator(client.withTimeout(COMPARISON_TIMEOUT))
-                    .askLockManager(action, argument, VerifyReport.class, CompletableFuture.completedFuture(seen));
-            return asked.handle((_, error) -> Optional.ofNullable(error)).thenCompose(error -> {
-                if (error.isPresent() && System.nanoTime() - askedAt >= COMPARISON_TIMEOUT.toNanos()) {
-                    return verify();
-                }
-                boolean passing = error.map(Operator::isUnavailable)
-                        .orElseGet(() -> asked.join().cutShort());
-                return passing && repeats < MOST_REPEATS
-                        ? pause(repeats).thenCompose(_ -> verify(action, argument, repeats + 1))
-                        : asked;
-            });
+        long askedAt = System.nanoTime();
+        CompletableFuture<NodeStatus> seen = status();
+        // A short call comes first, since the long one would wait for a lock manager that has just died.
+        CompletableFuture<NodeStatus> alive = askLockManager(AdminActions.STATUS, "{}", NodeStatus.class, seen);
+        CompletableFuture<VerifyReport> asked = new Operator(client.withTimeout(ORDER_TIMEOUT))
+                .askLockManager(action, argument, VerifyReport.class, alive);
+        return asked.handle((report, error) -> error == null ? report.cutShort() : mayPass(error, !seen.isCompletedExceptionally()))
+                .thenCompose(passing -> {
+            // The call has reached its time limit, but the comparison goes on. The next call joins it.
+            if (asked.isCompletedExceptionally() && System.nanoTime() - askedAt >= ORDER_TIMEOUT.toNanos()) {
+                return verify(action, argument, repeats);
+            }
+            return passing && repeats < MOST_REPEATS ? pause(repeats).thenCompose(_ -> verify(action, argument, repeats + 1)) : asked;
         });
     }
 
-    private static boolean isUnavailable(Throwable error) {
-        return switch (TwinlogException.unwrap(error)) {
-            case Failure own -> own.code() == ErrorCode.UNAVAILABLE;
-            case TwinlogException answer -> answer.code() == ErrorCode.UNAVAILABLE;
-            default -> false;
+    private static boolean mayPass(Throwable error, boolean someNodeAnswers) {
+        ErrorCode code = switch (TwinlogException.unwrap(error)) {
+            case Failure own -> own.code();
+            case TwinlogException answer -> answer.code();
+            default -> ErrorCode.INTERNAL;
         };
+        return code == ErrorCode.UNKNOWN_OUTCOME || (someNodeAnswers && code.retryable());
     }
 
     private static CompletableFuture<?> pause(int doublings) {
