@@ -1,7 +1,5 @@
 package io.twinlog.cli.operate;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.twinlog.cli.operate.Fixtures.createTables;
 import static io.twinlog.cli.operate.Fixtures.row;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,13 +11,16 @@ import io.twinlog.node.integrity.VerifyReport;
 import io.twinlog.server.admin.Operator;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
 class VerifyFailoverTest {
-    @ParameterizedTest @ValueSource(booleans = {false, true}) void aComparisonOutlivesItsLockManagersTerm(boolean killed, @TempDir Path folder) throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aComparisonOutlivesItsLockManagersTerm(boolean killed, @TempDir Path folder) throws Exception {
         try (LocalCluster cluster = LocalCluster.up(folder, 3);
                 Twinlog db = Fixtures.connect(cluster)) {
             createTables(db);
@@ -34,9 +35,13 @@ class VerifyFailoverTest {
 
             CompletableFuture<VerifyReport> report = operator.verify();
             Thread.sleep(300);
-            if (killed) { cluster.kill(first); } else { cluster.pause(first);
-            db.put("clients", row("after the failover"));
-            cluster.resume(first); }
+            if (killed) {
+                cluster.kill(first);
+            } else {
+                cluster.pause(first);
+                db.put("clients", row("after the failover"));
+                cluster.resume(first);
+            }
 
             assertThat(report.join().nodes())
                     .filteredOn(node -> !node.node().equals(first))

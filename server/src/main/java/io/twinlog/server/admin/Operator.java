@@ -19,7 +19,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -76,14 +75,17 @@ public final class Operator {
         CompletableFuture<NodeStatus> alive = askLockManager(AdminActions.STATUS, "{}", NodeStatus.class, seen);
         CompletableFuture<VerifyReport> asked = new Operator(client.withTimeout(ORDER_TIMEOUT))
                 .askLockManager(action, argument, VerifyReport.class, alive);
-        return asked.handle((report, error) -> error == null ? report.cutShort() : mayPass(error, !seen.isCompletedExceptionally()))
+        return asked.handle((report, error) ->
+                        error == null ? report.cutShort() : mayPass(error, !seen.isCompletedExceptionally()))
                 .thenCompose(passing -> {
-            // The call has reached its time limit, but the comparison goes on. The next call joins it.
-            if (asked.isCompletedExceptionally() && System.nanoTime() - askedAt >= ORDER_TIMEOUT.toNanos()) {
-                return verify(action, argument, repeats);
-            }
-            return passing && repeats < MOST_REPEATS ? pause(repeats).thenCompose(_ -> verify(action, argument, repeats + 1)) : asked;
-        });
+                    // The call has reached its time limit, but the comparison goes on. The next call joins it.
+                    if (asked.isCompletedExceptionally() && System.nanoTime() - askedAt >= ORDER_TIMEOUT.toNanos()) {
+                        return verify(action, argument, repeats);
+                    }
+                    return passing && repeats < MOST_REPEATS
+                            ? pause(repeats).thenCompose(_ -> verify(action, argument, repeats + 1))
+                            : asked;
+                });
     }
 
     private static boolean mayPass(Throwable error, boolean someNodeAnswers) {
