@@ -8,6 +8,6 @@
 
 **Likely cause.** The machine was short of processors. Work outside the cluster's calls was slow in the same minute: a follower's warm-up took 61 s where it takes 12 to 20. Another virtual machine was being timed then, perhaps on the same host. The run kept no figures that could prove it.
 
-**Tried.** With five nodes at 2,000 a second on crowded cores, the scenario's load caught up. It still failed there, with 2,182 late calls after an outage of 20 s, and so did `reboot-all`, with 2. It has not been repeated at full size. The runner now says when the host takes a fifth of the processors' time.
+**Tried.** With five nodes at 2,000 a second on crowded cores, the scenario's load caught up. It still failed there, with 2,182 late calls after an outage of 20 s, and so did `reboot-all`, with 2. Repeated at full size, all six scenarios of old disks passed with no failed call, while the host took up to 34% of the processors. The runner now says when the host takes a fifth of the processors' time.
 
 **Test.** None, since it showed once.
