@@ -1,11 +1,15 @@
-# A message of QoS 2 that is repeated at another broker arrives twice
+# A message of QoS 2 that is repeated after a move arrives twice
 
 **Open.** Found by a review.
 
-**How it shows.** A device loses its connection before the PUBREC, moves, and sends the message again although it is told that there is no session. And if it later returns, the first broker takes its next message with that number for a repeat, acknowledges it and drops it. Artemis alone does both.
+**How it shows.** A device loses its connection before the PUBREC, connects to another broker, and sends the message again, there or after its return. Artemis alone also doubles it at the other broker.
 
-**Cause.** Only the first broker's session knows the packet's number.
+**Cause.** Only the first broker knows the packet's number, and it [must forget that](a-released-number-swallows-a-message.md) once the device has been away.
 
-**Why it is open.** The brokers would have to commit each such message's number to Twinlog, and its route to their own journal, in one transaction. With two steps, a crash between them loses the message or doubles it. A broker that is cut off could then take no message of QoS 2. Asking the first broker at each repeat instead would stop the device for as long as that one is down. Neither was tried.
+**Why it is open.** No fix for every case keeps the promises that no publish waits for Twinlog, and that a broker which is cut off serves its devices.
+Take two runs in which the first broker is cut off and then dies for good. In one it has delivered the message, and in the other it never got it. The second broker sees the same in both.
+If it delivers the repeat, it doubles the message in the first run. If it drops or holds it, it loses the message in the second.
 
-**Test.** `StoredSessionsTest.aMessageOfQos2ThatIsRepeatedAtAnotherBrokerArrivesOnce` and `aNumberThatWasReleasedAtAnotherBrokerIsFree`, which are expected to fail.
+A healthy first broker could hand its numbers over, if each move waited for it. That was not built.
+
+**Test.** `StoredSessionsTest.aMessageOfQos2ThatIsRepeatedAtAnotherBrokerArrivesOnce`, which is expected to fail.

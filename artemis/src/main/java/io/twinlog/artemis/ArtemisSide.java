@@ -125,15 +125,26 @@ final class ArtemisSide {
      * Takes from the ID's stored session all that this connection must not resume. No other connection may be using it.
      *
      * @param isStale whether a clean start on another broker has ended it
+     * @param hasBeenElsewhere whether its device has since connected to another broker
      */
-    CompletableFuture<?> prepareSession(String clientId, Login login, boolean isStale) {
+    CompletableFuture<?> prepareSession(String clientId, Login login, boolean isStale, boolean hasBeenElsewhere) {
         Optional<StoredSession> stored = StoredSession.of(server, clientId)
-                .filter(any -> isStale || !login.rights().subscribe().equals(Rights.Topics.ALL));
+                .filter(any -> isStale
+                        || hasBeenElsewhere
+                        || !login.rights().subscribe().equals(Rights.Topics.ALL));
         if (stored.isEmpty()) {
             return CompletableFuture.completedFuture(true);
         }
         CompletableFuture<?> prepared = BrokerTask.start(
-                server, isStale ? stored.get()::discard : () -> stored.get().endForbiddenSubscriptions(login));
+                server,
+                isStale
+                        ? stored.get()::discard
+                        : () -> {
+                            if (hasBeenElsewhere) {
+                                stored.get().forgetPacketIds();
+                            }
+                            stored.get().endForbiddenSubscriptions(login);
+                        });
         validation = prepared;
         return prepared;
     }

@@ -38,6 +38,20 @@ record StoredSession(ActiveMQServer server, MQTTStateManager manager, MQTTSessio
         }
     }
 
+    /**
+     * Forgets the numbers of the device's unfinished messages of QoS 2. Another broker may have released them, and Artemis would take
+     * the next message with such a number for a repeat. No connection may be using the session.
+     */
+    void forgetPacketIds() throws Exception {
+        SimpleString name = PacketIdCache.getCacheName(
+                server.getInternalNamingPrefix(), state.getClientId(), PacketIdCache.TYPE.PUBLISH);
+        if (server.getPostOffice().duplicateIDCacheExists(name)) {
+            server.getPostOffice().getDuplicateIDCache(name).clear();
+            // Twinlog is about to forget that the device was away.
+            server.getStorageManager().waitOnOperations();
+        }
+    }
+
     /** Ends it as if it had expired. No connection may be using it. */
     void discard() throws Exception {
         String clientId = state.getClientId();

@@ -252,7 +252,7 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
         SessionStamps stamps = store.auditor.stamps();
         SessionClaim.Verdict verdict = claim.judge(stamps.of(clientId()), List.of());
         then(
-                prepareSession(verdict.isStale()),
+                prepareSession(verdict.isStale(), claim.hasBeenElsewhere()),
                 prepared -> then(
                         artemis.stampSession(stamps, clientId(), verdict.newStamp()),
                         stamped -> passOnAfter(store.recordClaim(clientId(), claim, artemis.aliases()))));
@@ -269,15 +269,15 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
             artemis.makeRoomBeside();
             idIsMadeUp = true;
         }
-        then(turn.orElse(NOW), unused -> passOnAfter(prepareSession(false)));
+        then(turn.orElse(NOW), unused -> passOnAfter(prepareSession(false, false)));
     }
 
     private boolean mayUseSession() {
         return SessionClaim.isOpenTo(claimant(), store.auditor.stamps().of(clientId()));
     }
 
-    private CompletableFuture<?> prepareSession(boolean isStale) {
-        return artemis.prepareSession(clientId(), Objects.requireNonNull(login), isStale);
+    private CompletableFuture<?> prepareSession(boolean isStale, boolean hasBeenElsewhere) {
+        return artemis.prepareSession(clientId(), Objects.requireNonNull(login), isStale, hasBeenElsewhere);
     }
 
     private void passOnAfter(CompletableFuture<?> sessionIsSettled) {

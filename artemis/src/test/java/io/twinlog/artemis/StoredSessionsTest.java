@@ -362,36 +362,46 @@ class StoredSessionsTest {
         assertThat(reader.receive()).as("the message after the repeat").isEqualTo("end");
     }
 
-    @Test
-    @KnownBug(
-            journal = "qos-2-is-repeated-at-another-broker",
-            failsWith = "the message with a number that is free again")
-    void aNumberThatWasReleasedAtAnotherBrokerIsFree() throws Exception {
-        BareClient reader = fleet.device(east, "books", "office");
-        assertThat(reader.subscribe("fares")).isTrue();
-        var fare = MqttMessageBuilders.publish()
-                .topicName("fares")
-                .qos(MqttQoS.EXACTLY_ONCE)
-                .messageId(7);
-        lasting("bus").send(fare.payload(Unpooled.copiedBuffer("first", UTF_8)).build());
-        assertThat(reader.receive()).isEqualTo("first");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNumberThatWasReleasedAtAnotherBrokerIsFree(boolean whileDown) throws Exception {
+        String bus = "bus-" + whileDown;
+        east.server().createQueue(QueueConfiguration.of(bus));
+        pay(lasting(bus), bus);
+        if (whileDown) {
+            east.server().stop();
+        }
         var release = new MqttMessage(
                 new MqttFixedHeader(MqttMessageType.PUBREL, false, MqttQoS.AT_LEAST_ONCE, false, 2),
                 MqttMessageIdVariableHeader.from(7));
-        assertThat(fleet.opened(BareClient.admitted(west.port(), as("bus").build()))
+        assertThat(fleet.opened(BareClient.admitted(west.port(), as(bus).build()))
                         .send(release)
                         .next(MqttMessageType.PUBCOMP))
                 .isPresent();
+        if (whileDown) {
+            east.server().start();
+        }
 
-        assertThat(lasting("bus")
-                        .send(fare.payload(Unpooled.copiedBuffer("second", UTF_8))
-                                .build())
-                        .publish("fares", "end"))
-                .isTrue();
+        pay(lasting(bus), bus);
 
-        assertThat(reader.receive())
-                .as("the message with a number that is free again")
-                .isEqualTo("second");
+        assertThat(routedTo(bus)).as("with a number that is free again").isEqualTo(2);
+        pay(lasting(bus), bus);
+        assertThat(routedTo(bus)).as("after a repeat at the same broker").isEqualTo(2);
+    }
+
+    /** Sends the same message of QoS 2 each time, and leaves its exchange unfinished. */
+    private static void pay(BareClient device, String topic) throws IOException {
+        device.send(MqttMessageBuilders.publish()
+                .topicName(topic)
+                .qos(MqttQoS.EXACTLY_ONCE)
+                .messageId(7)
+                .payload(Unpooled.copiedBuffer("fare", UTF_8))
+                .build());
+        assertThat(device.next(MqttMessageType.PUBREC)).isPresent();
+    }
+
+    private static long routedTo(String address) {
+        return QueueTraffic.countWithArrivals(east.server().locateQueue(address));
     }
 
     private static MqttProperties anHour(MqttPropertyType interval) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param finding the {@linkplain SessionStamp#owner owner} of a session that an audit has found, if that is not {@code user}
  * @param begunAt when a broker was last added to those that count
  * @param cleanStarts those that ended sessions. A broker of release 0.6 erases them when it writes, as it does the four before
+ * @param last where the device last connected, if it may have left a session on another broker. Release 0.6 erases this too
  */
 record Holders(
         Set<String> current,
@@ -30,8 +31,9 @@ record Holders(
         @Nullable String user,
         @Nullable String finding,
         @Nullable Moment begunAt,
-        CleanStarts cleanStarts) {
-    static final Holders NONE = new Holders(Set.of(), Set.of(), Set.of(), null, null, null, CleanStarts.NONE);
+        CleanStarts cleanStarts,
+        @Nullable String last) {
+    static final Holders NONE = new Holders(Set.of(), Set.of(), Set.of(), null, null, null, CleanStarts.NONE, null);
 
     /** The last clean start that ended a session. */
     @Nullable
@@ -79,7 +81,8 @@ record Holders(
             return this;
         }
         Set<String> unseen = minus(items, stale);
-        return new Holders(plus(current, unseen), stale, minus(stamped, unseen), user, finding, begunAt, cleanStarts);
+        return new Holders(
+                plus(current, unseen), stale, minus(stamped, unseen), user, finding, begunAt, cleanStarts, last);
     }
 
     /** With the owner of a session that this broker has. A restore may have left the row with no user, or with another. */
@@ -88,7 +91,7 @@ record Holders(
                 .filter(session ->
                         user == null || (!session.isOf(user) && session.began().cluster() != presentCluster))
                 .filter(session -> !ends(session, List.of(broker), presentCluster))
-                .map(session -> new Holders(current, stale, stamped, user, session.owner(), begunAt, cleanStarts))
+                .map(session -> new Holders(current, stale, stamped, user, session.owner(), begunAt, cleanStarts, last))
                 .orElse(this);
     }
 
@@ -105,7 +108,8 @@ record Holders(
                 rest.isEmpty() ? null : user,
                 null,
                 begunAt,
-                cleanStarts);
+                cleanStarts,
+                last);
     }
 
     /**
@@ -129,7 +133,8 @@ record Holders(
                 null,
                 findingBesides(asker),
                 begunAt,
-                starts);
+                starts,
+                last);
     }
 
     /** As if no clean start since this moment had marked the broker. The other marks stay, and go for their sessions by name. */
@@ -139,12 +144,14 @@ record Holders(
             return this;
         }
         Set<String> own = Set.of(item(broker));
-        return new Holders(plus(current, own), minus(stale, own), stamped, owner, finding, begunAt, CleanStarts.NONE);
+        return new Holders(
+                plus(current, own), minus(stale, own), stamped, owner, finding, begunAt, CleanStarts.NONE, last);
     }
 
     Holders afterDiscarding(Collection<String> brokers) {
         Set<String> marked = minus(stale, items(brokers));
-        return new Holders(current, marked, minus(stamped, minus(stale, marked)), user, finding, begunAt, cleanStarts);
+        return new Holders(
+                current, marked, minus(stamped, minus(stale, marked)), user, finding, begunAt, cleanStarts, last);
     }
 
     /** With a session on this broker, unless that has yet to discard a stale one. */
@@ -160,7 +167,20 @@ record Holders(
                 owner.user(),
                 findingBesides(owner),
                 has(broker) && user != null ? begunAt : at,
-                cleanStarts);
+                cleanStarts,
+                last);
+    }
+
+    /** Whether the device's last connection was to a broker that does not share this store. */
+    boolean wasLastOutside(Collection<String> store) {
+        return last != null && !items(store).contains(last);
+    }
+
+    /** After a connection to the first of these brokers. One with its stamps inside never asks where a device has been. */
+    Holders afterConnecting(List<String> store) {
+        Set<String> left = minus(minus(current, items(store)), stamped);
+        String now = left.isEmpty() ? null : last == null || wasLastOutside(store) ? item(store.get(0)) : last;
+        return new Holders(current, stale, stamped, user, finding, begunAt, cleanStarts, now);
     }
 
     private @Nullable String findingBesides(Claimant asker) {

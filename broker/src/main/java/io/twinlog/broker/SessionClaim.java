@@ -55,6 +55,11 @@ public final class SessionClaim {
         return !holders.isEmpty();
     }
 
+    /** For a broker with its stamps {@link StampPlace#BESIDE}: whether the device has been on another since it was last here. */
+    public boolean hasBeenElsewhere() {
+        return holders.wasLastOutside(List.of(broker.name()));
+    }
+
     /**
      * @param stamp that of the session which this broker has stored, or null if it has no session or that has no stamp
      * @param sharing the other brokers that keep their sessions in the same store
@@ -113,6 +118,7 @@ public final class SessionClaim {
         if (request.keepsSession()) {
             next = next.afterKeeping(broker.name(), asker(), admittedAt(), place == StampPlace.INSIDE);
         }
+        next = next.afterConnecting(store);
         boolean mayBeUnlisted = request.keepsSession() && broker.sessionAudit().isForgetting(request.clientId());
         return next.equals(holders) && !mayBeUnlisted
                 ? CompletableFuture.completedFuture(true)

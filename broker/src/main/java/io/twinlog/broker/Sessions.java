@@ -48,11 +48,12 @@ final class Sessions {
             .add("user", STRING)
             .add("begunAt", STRING)
             .add("endedAt", STRING)
-            .add("finding", STRING);
+            .add("finding", STRING)
+            .add("last", STRING);
 
     /** In the order of {@link #valuesOf}. */
     private static final List<String> COLUMNS =
-            List.of("current", "stale", "stamped", "user", "finding", "begunAt", "endedAt", "cluster");
+            List.of("current", "stale", "stamped", "user", "finding", "begunAt", "endedAt", "last", "cluster");
 
     /** An admission's argument after those of {@link Devices}: its user, or null if that is entitled to the ID. */
     private static final int UNENTITLED_USER = 3;
@@ -147,7 +148,8 @@ final class Sessions {
                         Rows.text(row, "user"),
                         Rows.text(row, "finding"),
                         Moment.parse(Rows.text(row, "begunAt")).orElse(null),
-                        CleanStarts.parse(Rows.text(row, "endedAt")))
+                        CleanStarts.parse(Rows.text(row, "endedAt")),
+                        Rows.text(row, "last"))
                 .withAll(isRestored ? stale : Set.of());
     }
 
@@ -168,6 +170,7 @@ final class Sessions {
                 Rows.valueOf(holders.finding()),
                 Rows.valueOf(Objects.toString(holders.begunAt(), null)),
                 Rows.valueOf(holders.cleanStarts().text()),
+                Rows.valueOf(holders.last()),
                 Value.of(clusterId));
     }
 

@@ -35,7 +35,8 @@ class HoldersTest {
 
     @Test
     void norOneThatABrokerOfRelease06HasMarked() {
-        Holders marked = new Holders(Set.of("third"), Set.of("home"), Set.of(), null, null, null, CleanStarts.NONE);
+        Holders marked =
+                new Holders(Set.of("third"), Set.of("home"), Set.of(), null, null, null, CleanStarts.NONE, null);
 
         assertThat(endsAdas(cleanStart(marked, "bob", false))).isTrue();
     }
@@ -47,6 +48,17 @@ class HoldersTest {
             assertThat(findingIn(holders).finding()).isEqualTo(OF_ADA.owner());
         }
         assertThat(findingIn(cleanStart(LISTED, "ada", false)).finding()).isNull();
+    }
+
+    @Test
+    void aVisitElsewhereOutlastsItsSessionAndIsWrittenOnce() {
+        List<String> home = List.of("home");
+        Holders away = LISTED.with("other").afterConnecting(List.of("other"));
+
+        assertThat(LISTED.afterConnecting(home)).isEqualTo(LISTED);
+        assertThat(away.afterConnecting(List.of("twin", "other"))).isEqualTo(away);
+        assertThat(away.without("other").wasLastOutside(home)).isTrue();
+        assertThat(away.afterConnecting(home).wasLastOutside(home)).isFalse();
     }
 
     private static Holders findingIn(Holders holders) {
