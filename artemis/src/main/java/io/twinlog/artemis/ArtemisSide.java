@@ -5,6 +5,7 @@ import io.netty.channel.ChannelInboundHandler;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectPayload;
 import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import io.netty.util.ReferenceCountUtil;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.policy.Rights;
@@ -191,7 +192,11 @@ final class ArtemisSide {
         if (isDestroyed(connection)) {
             ReferenceCountUtil.release(packet);
         } else {
-            handler.channelRead(context, filters.screen(clientId, packet));
+            MqttMessage screened = filters.screen(clientId, packet);
+            if (screened instanceof MqttSubscribeMessage subscribe) {
+                SubscriptionQueues.onSubscribe(context.channel(), clientId, subscribe);
+            }
+            handler.channelRead(context, screened);
         }
     }
 

@@ -29,6 +29,9 @@ final class QueueAliases {
     /** By the client's own filters. Artemis may have yet to add these to the session. */
     private @Nullable Map<String, String> given;
 
+    /** Whether each usual name that it has asked for is a group's. A client's ID may be the name of its own group. */
+    private final Map<SimpleString, Boolean> asked = new HashMap<>(2);
+
     private volatile @Nullable String lastCleanStart;
     private volatile boolean hasPredecessor;
     private boolean startsClean;
@@ -55,12 +58,19 @@ final class QueueAliases {
             // Its address is refused, whatever the queue's name.
             return Permissions.FORBIDDEN.toString();
         }
-        return Objects.requireNonNullElse(
-                givenTo(clientId).computeIfAbsent(filter, first -> choose(clientId, filter)), filter);
+        String alias = givenTo(clientId).computeIfAbsent(filter, first -> choose(clientId, filter));
+        if (alias == null) {
+            asked.put(queues.queueOf(clientId, filter), MQTTUtil.isSharedSubscription(filter));
+        }
+        return Objects.requireNonNullElse(alias, filter);
     }
 
     String toUnsubscribe(String clientId, String filter) {
-        return Objects.requireNonNullElse(givenTo(clientId).remove(filter), filter);
+        String alias = givenTo(clientId).remove(filter);
+        if (alias == null && !isMalformed(filter)) {
+            asked.remove(queues.queueOf(clientId, filter), MQTTUtil.isSharedSubscription(filter));
+        }
+        return Objects.requireNonNullElse(alias, filter);
     }
 
     private @Nullable String choose(String clientId, String filter) {
@@ -84,6 +94,7 @@ final class QueueAliases {
         SimpleString reserved = queues.queueOf(clientId, alias);
         return server.locateQueue(reserved) != null
                         || isOnAnotherAddress(usual, filter)
+                        || asked.getOrDefault(usual, isShared) != isShared
                         || queues.isAnothers(usual, clientId, isShared)
                         || (queues.names.needsItsReservedName(reserved, usual) && !isOperators(usual))
                         // Artemis cuts a name at two colons, so it would be that of another ID.

@@ -72,6 +72,8 @@ final class SubscriptionQueues {
             if (asked.topicFilter().startsWith(namesake)) {
                 socket.attr(JOINS_NAMESAKE).setIfAbsent(ConcurrentHashMap.newKeySet());
                 socket.attr(JOINS_NAMESAKE).get().add(asked.topicFilter());
+            } else if (socket.attr(JOINS_NAMESAKE).get() != null) {
+                socket.attr(JOINS_NAMESAKE).get().remove(namesake + asked.topicFilter());
             }
         }
     }
@@ -165,7 +167,13 @@ final class SubscriptionQueues {
                 .contains(clientId);
     }
 
+    /** Whether another subscription has the queue, which may be one of the same session. */
     boolean isAnothers(SimpleString queue, String clientId, boolean isShared) {
+        MQTTSessionState own = states().get(clientId);
+        if (own != null
+                && filtersOn(queue, own).stream().anyMatch(its -> MQTTUtil.isSharedSubscription(its) != isShared)) {
+            return true;
+        }
         Use use = uses.get(queue);
         return use != null && !(use.isShared && isShared) && isUsedBesides(clientId, queue, use);
     }

@@ -8,7 +8,6 @@ import io.netty.handler.codec.mqtt.MqttConnAckMessage;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
-import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.FutureListener;
@@ -156,9 +155,6 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
         } else if (state == State.ADMITTING && !isConnect) {
             held.add(message);
         } else if ((state == State.CONNECTING || state == State.OPEN || replays) && !isConnect) {
-            if (message instanceof MqttSubscribeMessage subscribe) {
-                SubscriptionQueues.onSubscribe(context().channel(), sessionId, subscribe);
-            }
             (resends == null ? Optional.of(message) : resends.filter(message))
                     .ifPresent(packet -> artemis.read(sessionId, packet));
         } else {

@@ -149,6 +149,31 @@ class StoredSessionsTest {
         assertThat(lasting("crew").subscribe("$share/crew/chores")).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"group-first", "own-first", "stored"})
+    void aMembersOwnSubscriptionIsApartFromTheGroupThatHasItsName(String id) throws Exception {
+        String group = "$share/" + id + "/bills";
+        Fleet.Artemis alone = fleet.startBroker(id);
+        BareClient member = fleet.opened(BareClient.admitted(alone.port(), as(id).build()));
+        var subscribe = MqttMessageBuilders.subscribe().messageId(2);
+        List<String> filters = id.equals("own-first") ? List.of("bills", group) : List.of(group, "bills");
+        if (id.equals("stored")) {
+            assertThat(member.subscribe(group)).isTrue();
+            member = fleet.opened(BareClient.admitted(alone.port(), as(id).build()));
+            filters = List.of("bills");
+        }
+        filters.forEach(filter -> subscribe.addSubscription(MqttQoS.AT_MOST_ONCE, filter));
+        assertThat(member.send(subscribe.build()).next(MqttMessageType.SUBACK)).isPresent();
+        List<Queue> own = new Permissions(alone.server()).queuesOn(SimpleString.of("bills"));
+        assertThat(own).hasSize(2);
+
+        assertThat(fleet.device(alone, "beside-" + id, "office").subscribe(group))
+                .isTrue();
+
+        assertThat(own).extracting(Queue::getConsumerCount).containsExactlyInAnyOrder(1, 2);
+        alone.server().stop();
+    }
+
     @Test
     void theLoginOfADelayedWillNeedsItsPasswordButNotItsHash() {
         fleet.addUser("leaver", "#");
