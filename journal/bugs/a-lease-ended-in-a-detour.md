@@ -9,3 +9,5 @@
 **Tried.** Each ran once more on eight shared cores, with other seeds and lower rates. `detour` passed at 500 a second with TLS, and `new-addresses` at 1,000 without, where the slowest node was ready in 5.4 s.
 
 **Cause.** Not known.
+
+**Test.** None can be expected to fail: it showed only on crowded cores, and no trigger is known.

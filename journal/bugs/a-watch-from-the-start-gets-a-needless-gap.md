@@ -6,3 +6,4 @@
 - **Fix.** A log that began before the first disk commit serves every earlier version, unless a watched name has had another table.
 - **Cost.** None.
 - **Test.** `ChangeLogTest.aWatchFromTheVeryStartHasNoGapWhileTheLogHasEveryCommit`
+- **Still open.** After a reset, an HTTP watch from 1.0 whose prefix names several columns gets a gap, since no node gives the names of that time. Taking the oldest stored ones was tried, and gave later names to old changes where 0.6.0 had forgotten some. `ChangeLogTest.norDoesOneWhosePrefixNamesSeveralColumns` is expected to fail.

@@ -9,3 +9,5 @@
 **Tried.** Three more runs on eight shared cores answered all 150,000, and applied each write once. Their slowest calls took 3.6, 1.8 and 5.2 s.
 
 **Likely cause.** The burst outlasted its deadline of 10 s. Half of the slowest run's speed would do that.
+
+**Test.** None can be expected to fail: it showed only on crowded cores, and no trigger is known.

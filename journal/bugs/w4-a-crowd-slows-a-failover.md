@@ -8,3 +8,4 @@
 - **Test.** `ReconnectTest.aCrowdNeedsNoHandshakeWhenTheLockManagerDies`, and `FairnessTest.anAttachThatAFollowerRefusedIsGrantedOnceItLeads`.
 - **A wrong guess.** At first a client asked again if a node named itself as the leader, as a safeguard. A node did that whenever it won one log before the other, so every client asked again.
 - **What is left.** See [the figures](../fair-shares.md#on-real-processes). On cores that other work also filled, leases still ended.
+  No test is expected to fail, because the result depends on the speed of the processors.

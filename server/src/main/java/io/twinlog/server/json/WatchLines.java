@@ -192,6 +192,8 @@ public final class WatchLines implements AutoCloseable {
         if (!(event instanceof WatchEvent.Changes batch && batch.changes().isEmpty())) {
             progressDueAt = System.nanoTime() + QUIET_NANOS;
             owesGap = owesProgress = false;
+        } else if (wasQuiet) {
+            owesProgress = true;
         }
         if (event != null) {
             followingAt = System.nanoTime();

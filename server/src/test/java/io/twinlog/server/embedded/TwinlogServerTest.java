@@ -353,6 +353,22 @@ class TwinlogServerTest {
     }
 
     @Test
+    void aQuietWatchSaysProgressWhileOtherTablesAreBusy() throws Exception {
+        startCluster(1);
+        Twinlog db = connect(0);
+        Version start = db.tables().create(memoryTable("quiet").key("id", INT64));
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try (WatchLines lines = WatchLines.open(db, "quiet", null, start).join()) {
+            for (long end = System.nanoTime() + PATIENCE.toNanos(); text.size() == 0 && System.nanoTime() < end; ) {
+                db.put("rows", with("id", 1));
+                assertThat(lines.writeNext(text)).isTrue();
+            }
+        }
+
+        assertThat(text.toString(UTF_8)).contains("progress");
+    }
+
+    @Test
     void aReaderThatHoldsUpItsLinesGetsNoProgressBeforeTheirEnd() throws Exception {
         startCluster(1);
         Twinlog db = connect(0);

@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.node.leader.EngineSettings;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.server.json.Json;
@@ -31,7 +34,10 @@ class LateJsonAnswerTest {
             """.getBytes(UTF_8);
 
     @AutoClose
-    private final SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    private final SimulatedCluster cluster = SimulatedCluster.start(
+            1,
+            3,
+            settings -> new NodeSettings(settings.withHighestLevel(FeatureLevel.RELEASE_0_6), EngineSettings.DEFAULT));
 
     @Test
     void aWriteWhoseRowsCannotBeNamedGetsAnErrorWithItsVersion() {
@@ -61,7 +67,7 @@ class LateJsonAnswerTest {
                 .hasValueSatisfying(row -> assertThat(row.getLong("m")).isEqualTo(2));
     }
 
-    /** Former definitions do not pass into a new era. */
+    /** Below feature level 6, former definitions do not pass into a new era. */
     private void renameAndForget() {
         cluster.await(cluster.connect().tables().changeAsync("t", TableChange.NONE.rename("n", "m")));
         cluster.nodes().forEach(SimulatedNode::kill);

@@ -156,8 +156,7 @@ public final class DiskState implements DiskMachine {
 
     /** The table as of a commit in the change log, or null if that is forgotten. */
     public @Nullable Table tableOfCommit(Version version, int tableId) {
-        boolean precedesAll = changeLog.hasEveryCommit() && formers.mayBeOfAnotherHistory(version);
-        return formers.ofCommit(precedesAll ? formers.columnsKnownFrom() : version, tableId, schema.get());
+        return formers.ofCommit(version, tableId, schema.get());
     }
 
     /** Null until a lock manager has stored one. */

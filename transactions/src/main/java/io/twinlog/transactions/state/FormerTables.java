@@ -76,10 +76,6 @@ final class FormerTables {
         return throughEras;
     }
 
-    Version columnsKnownFrom() {
-        return columnsKnownFrom;
-    }
-
     /** A history that an era gave up may have given out such a version. */
     boolean mayBeOfAnotherHistory(Version version) {
         return version.compareTo(columnsKnownFrom) < 0;
