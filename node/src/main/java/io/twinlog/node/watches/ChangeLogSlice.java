@@ -164,8 +164,12 @@ final class ChangeLogSlice {
         Map<Table, Table> shown = new HashMap<>();
         Predicate<LoggedCommit> isWanted = commit ->
                 commit.version().compareTo(after) > 0 && commit.version().compareTo(until) <= 0;
-        if (namings.stream().anyMatch(isWanted)) {
-            return ChangePage.gapThrough(until, seenOf(until, disk, published));
+        LoggedCommit naming = namings.stream().filter(isWanted).findFirst().orElse(null);
+        if (naming != null) {
+            int previous = commits.indexOf(naming) - 1;
+            return previous >= 0 && isWanted.test(commits.get(previous))
+                    ? forWatch(after, commits.get(previous).version(), prefix, schema, disk, published)
+                    : ChangePage.gapThrough(naming.version(), seenOf(naming.version(), disk, published));
         }
         for (int i = 0; i < writes.size(); i++) {
             LoggedCommit commit = writes.get(i).commit;

@@ -139,16 +139,17 @@ class ChangeLogTest extends EngineScenario {
         if (rowsFollow) {
             write("b", draft);
         }
+        write("other", DISK);
         Version named = await(db.tables().finishDraftAsync(draft));
         write("c", OTHER);
 
         assertThat(watch(db, absent, OTHER).words()).contains("Gap");
-        assertThat(watch(db, absent, OTHER, DISK).words()).contains("Gap");
+        assertThat(watch(db, absent, OTHER, DISK).words()).endsWith("other", "Gap", "c");
         assertThat(watch(db, named, OTHER).words()).containsExactly("c");
         assertThat(watch(db, named, OTHER, DISK).words()).containsExactly("c");
         reset();
         assertThat(watch(db, absent, OTHER).words()).contains("Gap");
-        assertThat(watch(db, absent, DISK).words()).containsExactly("Reset");
+        assertThat(watch(db, absent, DISK).words()).containsExactly("other", "Reset");
     }
 
     @Test
