@@ -135,6 +135,22 @@ describe("With two Aedes on one Redis", { timeout: 600_000 }, () => {
     });
   });
 
+  test("a dead broker's will is published once, though two brokers wait to have it judged", async () => {
+    await site.connectPatiently(west.port, "gate", { will: { topic: "siren", payload: Buffer.from("gone") } });
+    const stored = await west.persistence.getWill({ id: "gate" });
+    /** @param {any} broker */
+    const sweepOn = async (broker, will = { ...stored }) => {
+      await promisify(broker.authorizePublish)(null, will);
+      await promisify(broker.publish.bind(broker))(will);
+    };
+    const [late] = await east.agent.whilePaused(async () => [sweepOn(east), await sweepOn(west)]);
+    await late;
+    assert.deepEqual(
+      published.filter((line) => line.startsWith("siren")),
+      ["siren gone"],
+    );
+  });
+
   test("a connection whose session has ended closes without its agent, and so acknowledges nothing for the next", async () => {
     await site.connectPatiently(east.port, "valve", { clean: false });
     const old = east.clients.valve;

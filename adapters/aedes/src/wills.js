@@ -1,3 +1,4 @@
+import { setTimeout as sleep } from "node:timers/promises";
 import { RESERVED_ID } from "./stored-topics.js";
 import { unless } from "./unless.js";
 
@@ -19,13 +20,18 @@ import { unless } from "./unless.js";
 /** No client can subscribe to this. */
 const NO_MESSAGE = { topic: `${RESERVED_ID}/denied/will`, payload: Buffer.alloc(0), qos: 0, retain: false };
 
+/** A broker tells the others of each will that it has swept up. */
+const SWEPT = "$SYS/twinlog/swept";
+
 /** Keeps its author with each stored will, so that the broker which sweeps up after a dead one can have it judged. */
 export class Wills {
   #broker;
   #agent;
   #timeoutMs;
-  /** Those that the agent is being asked about. @type {Set<string>} */
-  #asked = new Set();
+  /** Those that the agent is being asked about, and whether another broker has published each meanwhile. @type {Map<string, boolean>} */
+  #asked = new Map();
+  /** Those that Aedes is about to publish. @type {WeakMap<object, string>} */
+  #allowed = new WeakMap();
 
   /**
    * @param {Broker} broker
@@ -36,6 +42,19 @@ export class Wills {
     this.#broker = broker;
     this.#agent = agent;
     this.#timeoutMs = timeoutMs;
+    broker.on("publish", (packet) => {
+      const payload = this.#allowed.get(packet);
+      if (payload)
+        broker.publish({ cmd: "publish", topic: SWEPT, payload, qos: 0, dup: false, retain: false }, () => {});
+    });
+    broker.subscribe(
+      SWEPT,
+      ({ payload }, done) => {
+        if (this.#asked.has(`${payload}`)) this.#asked.set(`${payload}`, true);
+        done();
+      },
+      () => {},
+    );
   }
 
   /**
@@ -70,16 +89,27 @@ export class Wills {
     if (!will.twinlog) return obey(passesUnsigned);
     const key = JSON.stringify([will.brokerId, will.clientId]);
     if (this.#asked.has(key)) return;
-    this.#asked.add(key);
-    const { user, login } = will.twinlog;
-    unless(
-      AbortSignal.timeout(this.#timeoutMs),
-      this.#agent.request({ op: "will", client: will.clientId, user, login }),
-    )
+    this.#asked.set(key, false);
+    this.#judge(will, key)
       .finally(() => this.#asked.delete(key))
-      .then(
-        ({ rights }) => obey(rights.publish.include(will.topic)),
-        () => {},
-      );
+      .then(obey, () => {});
+  }
+
+  /**
+   * @param {Will} will
+   * @param {string} key
+   */
+  async #judge(will, key) {
+    const askedAt = performance.now();
+    const { rights } = await unless(
+      AbortSignal.timeout(this.#timeoutMs),
+      this.#agent.request({ op: "will", client: will.clientId, ...will.twinlog }),
+    );
+    // All the brokers that have waited through an outage get their answers at once.
+    await sleep(Math.random() * (performance.now() - askedAt), undefined, { ref: false });
+    if (this.#broker.closed) throw new Error("the broker has closed");
+    const isAllowed = rights.publish.include(will.topic) && !this.#asked.get(key);
+    if (isAllowed) this.#allowed.set(will, key);
+    return isAllowed;
   }
 }
