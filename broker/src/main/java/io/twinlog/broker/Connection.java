@@ -458,7 +458,7 @@ public final class Connection {
                 Rows.readUntilDone(
                         db,
                         () -> attachment
-                                .thenCompose(open -> open.sessions().isEnded(db, standing()))
+                                .thenCompose(open -> open.sessions().isEnded(db, broker.name(), standing()))
                                 .thenAccept(isEnded -> {
                                     if (isEnded) {
                                         close(Why.DISPLACED);

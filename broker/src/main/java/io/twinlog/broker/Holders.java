@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param stale those that a clean start has marked
  * @param stamped those whose session has a {@link SessionStamp} inside it. One that lacks it there is another, later session
  * @param user whose the sessions are. Null if none counts, or if no broker has said
+ * @param isHeir whether that user has kept a session while it was entitled to the ID, and so has those of earlier users too
  * @param finding the {@linkplain SessionStamp#owner owner} of a session that an audit has found, if that is not {@code user}
  * @param begunAt when a broker was last added to those that count
- * @param cleanStarts those that ended sessions. A broker of release 0.6 erases them when it writes, as it does the four before
+ * @param cleanStarts those that ended sessions. A broker of release 0.6 erases them when it writes, as it does the five before
  * @param last where the device last connected, if it may have left a session on another broker. Release 0.6 erases this too
  */
 record Holders(
@@ -29,11 +30,13 @@ record Holders(
         Set<String> stale,
         Set<String> stamped,
         @Nullable String user,
+        boolean isHeir,
         @Nullable String finding,
         @Nullable Moment begunAt,
         CleanStarts cleanStarts,
         @Nullable String last) {
-    static final Holders NONE = new Holders(Set.of(), Set.of(), Set.of(), null, null, null, CleanStarts.NONE, null);
+    static final Holders NONE =
+            new Holders(Set.of(), Set.of(), Set.of(), null, false, null, null, CleanStarts.NONE, null);
 
     /** The last clean start that ended a session. */
     @Nullable
@@ -82,17 +85,36 @@ record Holders(
         }
         Set<String> unseen = minus(items, stale);
         return new Holders(
-                plus(current, unseen), stale, minus(stamped, unseen), user, finding, begunAt, cleanStarts, last);
+                plus(current, unseen),
+                stale,
+                minus(stamped, unseen),
+                user,
+                isHeir,
+                finding,
+                begunAt,
+                cleanStarts,
+                last);
     }
 
-    /** With the owner of a session that this broker has. A restore may have left the row with no user, or with another. */
+    /** With the owner of a session that this broker has. A restore or a broker of 0.6 may have left the row with no user, and then another may have come. */
     Holders afterFinding(String broker, String stamp, long presentCluster) {
         return SessionStamp.parse(stamp)
                 .filter(session ->
-                        user == null || (!session.isOf(user) && session.began().cluster() != presentCluster))
+                        user == null || (!session.isOf(user) && isForgotten(session.began(), presentCluster)))
                 .filter(session -> !ends(session, List.of(broker), presentCluster))
-                .map(session -> new Holders(current, stale, stamped, user, session.owner(), begunAt, cleanStarts, last))
+                .map(session ->
+                        new Holders(current, stale, stamped, user, isHeir, session.owner(), begunAt, cleanStarts, last))
                 .orElse(this);
+    }
+
+    private boolean isForgotten(Moment began, long presentCluster) {
+        return began.cluster() != presentCluster
+                || (!isHeir && begunAt != null && began.isBefore(begunAt, presentCluster));
+    }
+
+    /** Whether a session has gone to this user, whoever began it. */
+    boolean hasGoneTo(String asker, SessionStamp session, long presentCluster) {
+        return isHeir && asker.equals(user) && session.began().cluster() == presentCluster;
     }
 
     Holders without(String broker) {
@@ -106,6 +128,7 @@ record Holders(
                 minus(stale, gone),
                 minus(stamped, gone),
                 rest.isEmpty() ? null : user,
+                isHeir && !rest.isEmpty(),
                 null,
                 begunAt,
                 cleanStarts,
@@ -131,6 +154,7 @@ record Holders(
                 plus(stale, marked),
                 minus(stamped, own),
                 null,
+                false,
                 findingBesides(asker),
                 begunAt,
                 starts,
@@ -145,13 +169,21 @@ record Holders(
         }
         Set<String> own = Set.of(item(broker));
         return new Holders(
-                plus(current, own), minus(stale, own), stamped, owner, finding, begunAt, CleanStarts.NONE, last);
+                plus(current, own), minus(stale, own), stamped, owner, false, finding, begunAt, CleanStarts.NONE, last);
     }
 
     Holders afterDiscarding(Collection<String> brokers) {
         Set<String> marked = minus(stale, items(brokers));
         return new Holders(
-                current, marked, minus(stamped, minus(stale, marked)), user, finding, begunAt, cleanStarts, last);
+                current,
+                marked,
+                minus(stamped, minus(stale, marked)),
+                user,
+                isHeir,
+                finding,
+                begunAt,
+                cleanStarts,
+                last);
     }
 
     /** With a session on this broker, unless that has yet to discard a stale one. */
@@ -165,6 +197,7 @@ record Holders(
                 stale,
                 hasStampInside ? plus(stamped, own) : minus(stamped, own),
                 owner.user(),
+                owner.isEntitled() || (isHeir && owner.user().equals(user)),
                 findingBesides(owner),
                 has(broker) && user != null ? begunAt : at,
                 cleanStarts,
@@ -180,7 +213,7 @@ record Holders(
     Holders afterConnecting(List<String> store) {
         Set<String> left = minus(minus(current, items(store)), stamped);
         String now = left.isEmpty() ? null : last == null || wasLastOutside(store) ? item(store.get(0)) : last;
-        return new Holders(current, stale, stamped, user, finding, begunAt, cleanStarts, now);
+        return new Holders(current, stale, stamped, user, isHeir, finding, begunAt, cleanStarts, now);
     }
 
     private @Nullable String findingBesides(Claimant asker) {

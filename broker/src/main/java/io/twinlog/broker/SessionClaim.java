@@ -73,8 +73,10 @@ public final class SessionClaim {
     public Verdict judge(@Nullable String stamp, boolean isBare, Collection<String> sharing) {
         SessionStamp stored = SessionStamp.parse(stamp).orElse(null);
         boolean isStale = holders.ends(stored, storeOf(sharing), table.clusterId);
-        boolean wasNeverRecorded = stored != null && wasNeverRecorded(stored.began(), isBare);
-        if (!isStale && !wasNeverRecorded && !isOpenTo(asker(), stamp)) {
+        boolean namesNoOwner = stored != null
+                && (wasNeverRecorded(stored.began(), isBare)
+                        || holders.hasGoneTo(request.user(), stored, table.clusterId));
+        if (!isStale && !namesNoOwner && !isOpenTo(asker(), stamp)) {
             throw new Denied(Denied.Reason.ID_IN_USE, Sessions.OF_ANOTHER_USER);
         }
         boolean goesOn = !isStale && !request.cleanStart() && stored != null && stored.isOf(request.user());

@@ -7,6 +7,7 @@ import static io.twinlog.client.Terms.any;
 import static io.twinlog.client.Terms.equal;
 import static io.twinlog.client.Terms.not;
 import static io.twinlog.client.Terms.value;
+import static io.twinlog.protocol.ColumnType.BOOL;
 import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.protocol.ColumnType.STRING;
 
@@ -49,11 +50,12 @@ final class Sessions {
             .add("begunAt", STRING)
             .add("endedAt", STRING)
             .add("finding", STRING)
-            .add("last", STRING);
+            .add("last", STRING)
+            .add("heir", BOOL);
 
     /** In the order of {@link #valuesOf}. */
     private static final List<String> COLUMNS =
-            List.of("current", "stale", "stamped", "user", "finding", "begunAt", "endedAt", "last", "cluster");
+            List.of("current", "stale", "stamped", "user", "heir", "finding", "begunAt", "endedAt", "last", "cluster");
 
     /** An admission's argument after those of {@link Devices}: its user, or null if that is entitled to the ID. */
     private static final int UNENTITLED_USER = 3;
@@ -146,6 +148,7 @@ final class Sessions {
                         isRestored ? Set.of() : stale,
                         items(row, "stamped"),
                         Rows.text(row, "user"),
+                        Rows.has(row, "heir") && row.getBoolean("heir"),
                         Rows.text(row, "finding"),
                         Moment.parse(Rows.text(row, "begunAt")).orElse(null),
                         CleanStarts.parse(Rows.text(row, "endedAt")),
@@ -167,6 +170,7 @@ final class Sessions {
                 Value.of(String.join(",", holders.stale())),
                 Value.of(String.join(",", holders.stamped())),
                 Rows.valueOf(holders.user()),
+                Value.of(holders.isHeir()),
                 Rows.valueOf(holders.finding()),
                 Rows.valueOf(Objects.toString(holders.begunAt(), null)),
                 Rows.valueOf(holders.cleanStarts().text()),
@@ -184,14 +188,14 @@ final class Sessions {
     }
 
     /** Whether a clean start since its admission has ended the session of a connection that is back. */
-    CompletableFuture<Boolean> isEnded(Twinlog db, Standing back) {
+    CompletableFuture<Boolean> isEnded(Twinlog db, String broker, Standing back) {
         SessionStamp latest = SessionStamp.of(
                 new Moment(clusterId, back.admittedAt()),
                 Objects.requireNonNull(back.claimant()).user());
         return db.reads()
                 .getAsync(table, with("client", back.clientId()))
-                .thenApply(row -> row.isPresent()
-                        && holdersIn(row.get(), clusterId).cleanStarts().end(latest, clusterId));
+                .thenApply(row ->
+                        row.isPresent() && holdersIn(row.get(), clusterId).ends(latest, List.of(broker), clusterId));
     }
 
     /** For a connection that is back after its ID has seemed free, and would have kept a clean start out meanwhile. */

@@ -589,6 +589,60 @@ class BrokerTest {
     }
 
     @Test
+    void aConnectionIsClosedIfABrokerOf06HasEndedItsSession() {
+        Broker away = broker("home");
+        Client unaware = client(
+                        listener -> away.admit(new Request("pump", "ada", KEY, null, true, false, true), listener))
+                .join();
+        away.abandon();
+        writeSessionsAs06("", "home");
+
+        assertThat(resume(broker("home"), unaware).join().closed)
+                .succeedsWithin(PATIENCE)
+                .isEqualTo(Why.DISPLACED);
+    }
+
+    @Test
+    void aDeviceThatMovesToAnotherUserKeepsAllItsSessions() {
+        Broker other = broker("other");
+        String left = keepSession(other, "ada", null);
+        Columns eve = with("name", "eve").and("keyHash", HASH).and("enabled", true);
+        db.put(
+                tables + "_users",
+                with("name", "eve").and("keyHash", HASH).and("enabled", true).and("clientIds", "pump"));
+        keepSession(broker("home"), "eve", null);
+        db.put(tables + "_users", eve);
+        other.sessionAudit().list(List.of("pump"), true, id -> left);
+
+        assertThat(denial(admit(other, "pump", "ada"))).contains(Reason.ID_IN_USE);
+        assertThat(keepSession(other, "eve", left)).endsWith(SessionStamp.ownerFor("eve"));
+    }
+
+    @Test
+    void anAuditGivesBackAnIdWhoseUserABrokerOf06HasErased() {
+        Broker home = broker("home");
+        String stamp = keepSession(home, "ada", null);
+        writeSessionsAs06("home,old", "");
+        keepSession(broker("other"), "bob", null);
+
+        home.sessionAudit().list(List.of("pump"), true, id -> stamp);
+
+        assertThat(keepSession(home, "ada", stamp)).isEqualTo(stamp);
+        assertThat(denial(admit(home, "pump", "bob"))).contains(Reason.ID_IN_USE);
+    }
+
+    @Test
+    @KnownBug(journal = "an-old-broker-erases-a-sessions-user", failsWith = "a stranger's refusal")
+    void aVisitToABrokerOf06LeavesTheIdToItsUser() {
+        keepSession(broker("home"), "ada", null);
+        writeSessionsAs06("home,old", "");
+
+        assertThat(denial(admit(broker("other"), "pump", "bob")))
+                .as("a stranger's refusal")
+                .contains(Reason.ID_IN_USE);
+    }
+
+    @Test
     void anEntitledUserThatFailsAfterItsStampLeavesTheSessionToItsOwner() {
         db.put(
                 tables + "_users",
@@ -679,6 +733,25 @@ class BrokerTest {
 
     private void allow(Subject subject, TopicList list, String topic) {
         policies.add(db, subject, Set.of(list), List.of(TopicPattern.parse(topic)));
+    }
+
+    /** The pump connects to a broker whose session has this stamp, and leaves. Returns the stamp that it has then. */
+    private static String keepSession(Broker broker, String user, String stamp) {
+        Connection client = broker.connect(new Request("pump", user, KEY, null, true, false, true), why -> {});
+        client.checked().thenCompose(checked -> client.takeId()).join();
+        String next = client.session().judge(stamp, List.of()).newStamp();
+        client.session().record(List.of(), SessionClaim.StampPlace.INSIDE).join();
+        client.release().join();
+        return next == null ? stamp : next;
+    }
+
+    private void writeSessionsAs06(String current, String stale) {
+        db.put(
+                tables + "_sessions",
+                with("client", "pump")
+                        .and("current", current)
+                        .and("stale", stale)
+                        .and("cluster", db.clusterId()));
     }
 
     private Broker broker(String name) {

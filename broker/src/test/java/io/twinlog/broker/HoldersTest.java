@@ -36,7 +36,7 @@ class HoldersTest {
     @Test
     void norOneThatABrokerOfRelease06HasMarked() {
         Holders marked =
-                new Holders(Set.of("third"), Set.of("home"), Set.of(), null, null, null, CleanStarts.NONE, null);
+                new Holders(Set.of("third"), Set.of("home"), Set.of(), null, false, null, null, CleanStarts.NONE, null);
 
         assertThat(endsAdas(cleanStart(marked, "bob", false))).isTrue();
     }
