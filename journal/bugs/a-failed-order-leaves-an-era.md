@@ -22,3 +22,5 @@ Such an order therefore ends as `unknown_outcome`, and so does a change of seats
 
 **Why no timeout can withdraw it.** Say that the era's first messages have been sent, and their node is then cut off. In one run they arrived, and a majority is serving the era. In another they are still on their way. The node sees the same in both, so it can answer neither "done" nor "not applied", and the receivers cannot tell that it has given up.
 A deadline in the messages would need clocks that agree, which an era must not assume. So the outcome is unknown, as that of any write can be. What the receivers can do, they do: they ignore the era if they have a majority without it.
+
+`RestoredFoldersTest.norDoesOneThatIsHeardOfOnlyAfterItsOrderHasTimedOut` shows what is left, and is expected to fail.

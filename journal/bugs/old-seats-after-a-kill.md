@@ -7,4 +7,5 @@
 - **Fix.** The greeting, the status and the addresses that the node dials come from the newest roster in its log (`Context.newestRoster`). Majorities still go by the committed one.
   Once the log has caught up, a roster that it did not commit is forgotten.
 - **Test.** `RemovedSeatsTest.theFirstNodeToReturnNamesThePresentSeats`
-- **Cost.** A node that is not ready may name a change of seats that was proposed and never committed. Alone, it has the same disk whether or not the change committed, so either list of seats can be wrong.
+- **What is left.** A node that is not ready may name a change of seats that was proposed and never committed. Alone, it has the same disk whether or not the change committed, so either list of seats can be wrong.
+  `RemovedSeatsTest.aLoneNodeNamesNoChangeThatNeverCommitted` shows it, and is expected to fail.

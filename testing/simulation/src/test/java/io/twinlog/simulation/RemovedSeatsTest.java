@@ -1,5 +1,6 @@
 package io.twinlog.simulation;
 
+import io.twinlog.bugs.KnownBug;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
 import static io.twinlog.simulation.Scripts.count;
@@ -87,6 +88,27 @@ class RemovedSeatsTest {
             assertThat(kept.getFirst().node().cluster().seats())
                     .as("the seats that the first node names")
                     .isEqualTo(SimulatedCluster.seats(kept));
+        }
+    }
+
+    @Test
+    @KnownBug(journal = "old-seats-after-a-kill", failsWith = "the seats that it names")
+    void aLoneNodeNamesNoChangeThatNeverCommitted() {
+        try (SimulatedCluster cluster = SimulatedCluster.start(Long.getLong("seed", 1), 3)) {
+            List<SimulatedNode> founders = List.copyOf(cluster.nodes());
+            SimulatedNode leader = cluster.awaitLeader();
+            cluster.addJoiner(founders).start();
+            cluster.world().trace().onMark(Coverage.SEATS_CHANGE_BEGUN, () -> cluster.isolate(List.of(leader)));
+            cluster.await(cluster.changeSeats(leader, cluster.nodes()));
+
+            leader.kill();
+            leader.start();
+            cluster.runFor(3 * SECOND);
+
+            assertThat(cluster.awaitLeader().node().cluster().seats()).isEqualTo(SimulatedCluster.seats(founders));
+            assertThat(leader.node().cluster().seats())
+                    .as("the seats that it names")
+                    .isEqualTo(SimulatedCluster.seats(founders));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.simulation;
 
+import io.twinlog.bugs.KnownBug;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
@@ -56,20 +57,7 @@ class RestoredFoldersTest {
     void anEraThatNobodyHeardOfDoesNotResetTheClusterLater(long seed, boolean duringAnElection) {
         start(seed, 5);
         SimulatedNode old = all.getFirst();
-        List<SimulatedNode> lost = all.subList(3, 5);
-        old.kill();
-        cluster.runFor(2 * SECOND);
-        cluster.isolate(lost);
-        OldCopies.startRestored(old);
-        cluster.runFor(5 * SECOND);
-        cluster.world()
-                .trace()
-                .onMark(
-                        Coverage.OLD_DISKS_ACCEPTED,
-                        () -> all.subList(1, 3)
-                                .forEach(other -> cluster.network().cut(old.host(), other.host())));
-        assertThat(cluster.await(cluster.declareLost(old, lost)).underWay()).isTrue();
-        assertThat(erasBegun()).isOne();
+        beginAnEraThatNobodyHearsOf(old, all.subList(3, 5));
         old.cutPower();
         cluster.heal();
         commit();
@@ -84,6 +72,37 @@ class RestoredFoldersTest {
         leader.resume();
 
         expectCounts(2, 2);
+    }
+
+    @Test
+    @KnownBug(journal = "a-failed-order-leaves-an-era", failsWith = "the count in memory")
+    void norDoesOneThatIsHeardOfOnlyAfterItsOrderHasTimedOut() {
+        start(Long.getLong("seed", 1), 5);
+        List<SimulatedNode> lost = all.subList(3, 5);
+        beginAnEraThatNobodyHearsOf(all.getFirst(), lost);
+
+        cluster.heal();
+        cluster.isolate(lost);
+        cluster.runFor(10 * SECOND);
+        cluster.heal();
+
+        expectCounts(1, 1);
+    }
+
+    private void beginAnEraThatNobodyHearsOf(SimulatedNode old, List<SimulatedNode> lost) {
+        old.kill();
+        cluster.runFor(2 * SECOND);
+        cluster.isolate(lost);
+        OldCopies.startRestored(old);
+        cluster.runFor(5 * SECOND);
+        cluster.world()
+                .trace()
+                .onMark(
+                        Coverage.OLD_DISKS_ACCEPTED,
+                        () -> all.subList(1, 3)
+                                .forEach(other -> cluster.network().cut(old.host(), other.host())));
+        assertThat(cluster.await(cluster.declareLost(old, lost)).underWay()).isTrue();
+        assertThat(erasBegun()).isOne();
     }
 
     @Test
