@@ -1,13 +1,11 @@
 # Five simulated tests passed only in some orders of events
 
-**Open** for one of them.
-
 **Found** when one more read at a node's start shifted the simulator's random numbers. Two showed bugs of the product, and three were wrong.
 
 | test | failed on | cause | what was done |
 | --- | --- | --- | --- |
 | `LargeEntriesTest.aCopyEndsThoughTheyComeFasterThanItsLinkCarriesThem` | 15 seeds of about 30 | The leader stopped [waiting for a joiner](large-entries-outrun-a-joiner.md) once it had caught up. The entries that give it a vote then queued behind large ones | `JoinerPacer` waits until the joiner is up |
-| `SickMachineTest.theLeadLeavesAMachineWithAFifthOfAProcessor` | 1 of about 30 | An examination needs two late rounds of probes close together. Rounds were 75 to 125 ms apart, so they kept partly in step with a period of 100 ms, and it began 1.9 s late | **Open** |
+| `SickMachineTest.theLeadLeavesAMachineWithAFifthOfAProcessor` | 1 of about 30 | Its examination began late | Nothing. It is [open](a-rationed-leader-is-examined-late.md) |
 | `PlacesTest.aWatchThatWaitsForItsTurnIsPausedAndNotCutOff` | 20 of 32 | A node that had no change log yet turned the crowd away, and then had room for the watch | The test waits for every change log |
 | Two tests of hung disks in `KeyedCallTest` | 13 of 32 | They hung the disks when a watch told the client of a commit, which could be after it was settled | They hang them in the event that publishes it |
 

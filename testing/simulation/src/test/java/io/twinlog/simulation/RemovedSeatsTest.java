@@ -1,6 +1,5 @@
 package io.twinlog.simulation;
 
-import io.twinlog.bugs.KnownBug;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
 import static io.twinlog.simulation.Scripts.count;
@@ -9,6 +8,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.node.NodeSettings;
@@ -99,7 +99,9 @@ class RemovedSeatsTest {
             SimulatedNode leader = cluster.awaitLeader();
             cluster.addJoiner(founders).start();
             cluster.world().trace().onMark(Coverage.SEATS_CHANGE_BEGUN, () -> cluster.isolate(List.of(leader)));
-            cluster.await(cluster.changeSeats(leader, cluster.nodes()));
+            var _ = cluster.changeSeats(leader, cluster.nodes());
+            cluster.await("the proposal", () -> cluster.world().trace().count(Coverage.SEATS_CHANGE_BEGUN) > 0);
+            cluster.runFor(SECOND);
 
             leader.kill();
             leader.start();

@@ -6,9 +6,11 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
+import io.twinlog.ports.Coverage;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.simulation.world.Uplink.Condition;
 import java.util.ArrayList;
@@ -56,6 +58,7 @@ class SickMachineTest {
     private final List<SimulatedNode> leaders = new ArrayList<>();
     private SimulatedCluster cluster;
     private Twinlog db;
+    private long seed = Long.getLong("seed", 1);
     private int rowBytes = 10;
     private int openCalls;
     private long slowestCall;
@@ -239,6 +242,23 @@ class SickMachineTest {
         assertThat(leaders).as("the leaders in turn").hasSize(2);
     }
 
+    /** An examination takes 3.2 s, so it is a late start that can leave the lead there for over five. */
+    @Test
+    @KnownBug(journal = "a-rationed-leader-is-examined-late", failsWith = "examinations")
+    void suchAMachineIsAlwaysExaminedWithinASecond() {
+        for (int round = 0; round < 150; round++, seed++) {
+            if (round > 0) {
+                cluster.close();
+                leaders.clear();
+                openCalls = 0;
+            }
+            runRationed(List.of(start(9, Sickness.STARVED)), 100 * MILLISECOND, SECOND);
+            assertThat(cluster.world().trace().count(Coverage.EXAMINATION_BEGUN))
+                    .as("examinations")
+                    .isPositive();
+        }
+    }
+
     @Test
     void theLeadStaysWhenEveryMachineHasAFifthOfAProcessor() {
         start(5, Sickness.STARVED);
@@ -257,7 +277,7 @@ class SickMachineTest {
     }
 
     private SimulatedNode start(int seats, Sickness coming) {
-        cluster = SimulatedCluster.start(Long.getLong("seed", 1), seats);
+        cluster = SimulatedCluster.start(seed, seats);
         db = cluster.connect();
         cluster.await(db.tables()
                 .createAsync(TableBuilder.memoryTable("rows")

@@ -16,6 +16,7 @@ import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
 import io.twinlog.ports.Coverage;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
 import java.time.Duration;
@@ -133,6 +134,18 @@ class CollapseTest extends EngineScenario {
 
         assertThat(unknown).as("unknown outcomes").isZero();
         assertThat(share).as("the share of the peak").isGreaterThan(0.9);
+    }
+
+    /** About half of all orders of events fall short. */
+    @Test
+    @KnownBug(journal = "cold-reads-fall-short-of-their-peak", failsWith = "the share of the peak")
+    void soItIsWithColdReadsInAnyOrderOfEvents() {
+        for (int round = 1; round <= 20; round++) {
+            restartWith(3, FeatureLevel.HIGHEST);
+            cluster.runFor(round * SECOND / 10);
+            slowestNanos = countedFrom = answered = 0;
+            nearlyThePeakIsAnsweredAndAllIsNormalTwoSecondsLater(Kind.COLD_READS, 300);
+        }
     }
 
     /** Also checks that all is normal afterwards. */
