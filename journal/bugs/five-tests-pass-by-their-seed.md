@@ -9,6 +9,8 @@
 | `PlacesTest.aWatchThatWaitsForItsTurnIsPausedAndNotCutOff` | 20 of 32 | A node that had no change log yet turned the crowd away, and then had room for the watch | The test waits for every change log |
 | Two tests of hung disks in `KeyedCallTest` | 13 of 32 | They hung the disks when a watch told the client of a commit, which could be after it was settled | They hang them in the event that publishes it |
 
+A sixth, `CheckedReadsTest.functionsThatHangWithTheirTurnAtARowHoldUpOthersOnlyUntilTheirLocksGo`, failed on 12 seeds of 300. Its first two writes had not conflicted, so its row was not hot. It now writes until they do.
+
 **Cost.** In a stream of large entries, calls wait for a joiner during a few more entries.
 
 **Test.** The same five, with the same limits and seeds. Each takes `-Dseed`.

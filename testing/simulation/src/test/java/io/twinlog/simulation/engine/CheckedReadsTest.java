@@ -408,7 +408,12 @@ class CheckedReadsTest extends EngineScenario {
 
     @Test
     void functionsThatHangWithTheirTurnAtARowHoldUpOthersOnlyUntilTheirLocksGo() {
-        await(allOf(many(2, _ -> rewriteB(db, () -> {}))));
+        // Only a conflict makes the row hot.
+        int[] attempts = {0};
+        int rewrites = 0;
+        for (; attempts[0] == rewrites && rewrites < 20; rewrites += 2) {
+            await(allOf(many(2, _ -> rewriteB(db, () -> attempts[0]++))));
+        }
         var _ = many(
                 4,
                 _ -> db.transactAsync(
@@ -422,7 +427,7 @@ class CheckedReadsTest extends EngineScenario {
         assertFails(hasty, ErrorCode.TIMED_OUT);
         cluster.runFor(10 * SECOND);
         assertThat(patient).isCompleted();
-        assertThat(count(MEMORY, "b")).isEqualTo(4);
+        assertThat(count(MEMORY, "b")).isEqualTo(rewrites + 2L);
     }
 
     @Test
