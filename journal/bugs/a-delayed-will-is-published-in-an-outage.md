@@ -8,6 +8,6 @@
 
 **Fix.** It takes the will out of the session, which may expire meanwhile. It sends it once Twinlog has twice, 3 s apart, found the device on no other broker, unless it has heard of a return.
 
-**Cost.** The will of a device that is really gone is late by the outage and 3 to 8 s. A broker that stops sends it in doubt, since an independent test saw a restart lose it. One that is killed loses it, as Artemis does every will.
+**Cost.** The will of a device that is really gone is late by the outage and 3 to 8 s. It [outlasts a restart](a-restart-loses-held-wills.md).
 
-**Test.** `StoredSessionsTest.aDelayedWillWaitsOutAnOutageThoughItsSessionEnds` and `aBrokerThatStopsSendsTheWillsThatItHolds`.
+**Test.** `StoredSessionsTest.aDelayedWillWaitsOutAnOutageThoughItsSessionEnds`.

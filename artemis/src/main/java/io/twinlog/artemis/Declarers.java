@@ -34,13 +34,9 @@ record Declarers(ActiveMQServer server, Logins logins) {
 
     private boolean mayDelete(Rights rights, QueueConfiguration queue) {
         CheckType deletion = queue.isDurable() ? CheckType.DELETE_DURABLE_QUEUE : CheckType.DELETE_NON_DURABLE_QUEUE;
-        var settings = server.getSecurityRepository();
-        String address = queue.getAddress().toString();
-        String whole =
-                CompositeAddress.toFullyQualified(address, queue.getName().toString());
-        return new Permissions(server).mayUse(rights, queue.getAddress())
-                && settings.getMatch(settings.containsExactMatch(whole) ? whole : address).stream()
-                        .anyMatch(
-                                role -> deletion.hasRole(role) && rights.roles().contains(role.getName()));
+        Permissions permissions = new Permissions(server);
+        return permissions.mayUse(rights, queue.getAddress())
+                && permissions.hasARoleFor(
+                        rights, deletion, CompositeAddress.toFullyQualified(queue.getAddress(), queue.getName()));
     }
 }

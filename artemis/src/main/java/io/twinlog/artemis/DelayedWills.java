@@ -4,6 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.twinlog.broker.Arrivals;
 import io.twinlog.broker.Broker;
+import io.twinlog.broker.Login;
+import io.twinlog.broker.policy.Rights;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -11,16 +13,21 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.api.core.Message;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionState;
 import org.apache.activemq.artemis.core.security.CheckType;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.ServerSession;
+import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Drops the delayed will of a device that has been back on another broker. Artemis knows only of those that return to it. A will that
- * falls due while Twinlog cannot be asked waits until it can.
+ * falls due while Twinlog cannot be asked waits until it can, in the broker's journal.
  */
 final class DelayedWills {
     /** After an outage, brokers need this long to list their devices again, and the watch to catch up. */
@@ -28,21 +35,59 @@ final class DelayedWills {
 
     private static final int MOST_REFUSALS = 5;
 
+    /** @param login null after a restart */
+    private record Held(
+            HeldWill will,
+            MQTTSessionState stored,
+            @Nullable Login login) {}
+
     private final ActiveMQServer server;
+    private final ConnectionLogins logins;
+    private final JournalMap journal;
     private final Broker broker;
     private final BoundedWait twinlog;
     private final Arrivals arrivals;
-    private final Map<String, HeldWill> held = new ConcurrentHashMap<>();
+    private final Map<String, Held> held = new ConcurrentHashMap<>();
+    /** The sessions whose wills have just been refused, until Artemis shows the message. */
+    private final Map<RemotingConnection, MQTTSessionState> toHold = new ConcurrentHashMap<>();
+
     private final Cache<MQTTSessionState, Boolean> moved =
             Caffeine.newBuilder().weakKeys().build();
 
     private volatile boolean isClosed;
 
-    DelayedWills(ActiveMQServer server, Broker broker) {
+    DelayedWills(ActiveMQServer server, Broker broker, ConnectionLogins logins) {
         this.server = server;
+        this.logins = logins;
+        this.journal = new JournalMap(server, "twinlog.wills");
         this.broker = broker;
         this.twinlog = new BoundedWait(() -> broker.owner(broker.name()));
         this.arrivals = new Arrivals(broker, this::onArrival);
+    }
+
+    /** The broker must have read its journal. */
+    void load() {
+        journal.load();
+        for (String clientId : journal.keys()) {
+            String text = journal.get(clientId);
+            if (text != null && !held.containsKey(clientId)) {
+                hold(new Held(HeldWill.parse(text), new MQTTSessionState(clientId), null));
+            }
+        }
+    }
+
+    private void hold(Held will) {
+        held.put(will.stored().getClientId(), will);
+        judgeLater(will, false, 0);
+    }
+
+    private void drop(Held will) {
+        String clientId = will.stored().getClientId();
+        synchronized (journal) {
+            if (held.remove(clientId, will)) {
+                journal.remove(clientId);
+            }
+        }
     }
 
     /** A client with a delayed will may be let in once this completes. */
@@ -52,14 +97,15 @@ final class DelayedWills {
 
     /** The device has its ID on this broker again. The watch may miss that. */
     void onReturn(String clientId) {
-        held.remove(clientId);
+        Optional.ofNullable(held.get(clientId)).ifPresent(this::drop);
         stateOf(clientId).ifPresent(moved::invalidate);
     }
 
     private void onArrival(String clientId, String onBroker) {
-        stateOf(clientId)
-                .or(() -> Optional.ofNullable(held.get(clientId)).map(HeldWill::stored))
-                .ifPresent(state -> {
+        Stream.concat(
+                        stateOf(clientId).stream(),
+                        Stream.ofNullable(held.get(clientId)).map(Held::stored))
+                .forEach(state -> {
                     if (onBroker.equals(broker.name())) {
                         moved.invalidate(state);
                     } else {
@@ -75,7 +121,7 @@ final class DelayedWills {
             if (action == CheckType.SEND && client.getRemotingConnection() instanceof MQTTConnection mqtt) {
                 MQTTSessionState state = stateOf(mqtt.getClientID()).orElse(null);
                 if (state != null && isSendingDelayedWill(state)) {
-                    requireAbsence(state);
+                    requireAbsence(mqtt, state);
                 }
             }
         };
@@ -97,7 +143,7 @@ final class DelayedWills {
         return moved.getIfPresent(state) != null;
     }
 
-    private void requireAbsence(MQTTSessionState state) throws ActiveMQSecurityException {
+    private void requireAbsence(MQTTConnection connection, MQTTSessionState state) throws ActiveMQSecurityException {
         String fate = "is dropped, since its device has connected to another broker";
         try {
             if (!hasMoved(state) && !twinlog.await(() -> isElsewhere(state.getClientId()))) {
@@ -105,17 +151,28 @@ final class DelayedWills {
             }
         } catch (TimeoutException outage) {
             fate = "waits until Twinlog can say whether its device is back";
-            HeldWill will = HeldWill.of(state);
-            held.put(state.getClientId(), will);
-            judgeLater(will, false, 0);
+            toHold.put(connection, state);
         }
         // Or Artemis would try again at its next scan.
         state.setWill(false);
         throw new ActiveMQSecurityException("the will " + fate);
     }
 
+    void onRefused(ServerSession session, Message message) {
+        MQTTSessionState state = toHold.isEmpty() ? null : toHold.remove(session.getRemotingConnection());
+        if (state == null) {
+            return;
+        }
+        Login login = logins.loginOf(session.getRemotingConnection(), null).orElseThrow();
+        HeldWill will = HeldWill.of(login, state.getWillTopic(), message);
+        synchronized (journal) {
+            hold(new Held(will, state, login));
+            journal.put(state.getClientId(), will.text());
+        }
+    }
+
     /** It is sent once its device was absent at two looks in a row. */
-    private void judgeLater(HeldWill will, boolean wasAbsent, int refusals) {
+    private void judgeLater(Held will, boolean wasAbsent, int refusals) {
         String clientId = will.stored().getClientId();
         var unused = new CompletableFuture<String>()
                 .completeOnTimeout(
@@ -130,28 +187,57 @@ final class DelayedWills {
                     if (outage != null) {
                         judgeLater(will, false, refusals);
                     } else if (isBack) {
-                        held.remove(clientId, will);
+                        var unusedDrop = BrokerTask.start(server, () -> drop(will));
                     } else if (wasAbsent) {
                         var unusedSend = BrokerTask.start(server, () -> send(will, refusals));
                     } else {
+                        var unusedWatch = expectOne();
                         judgeLater(will, true, refusals);
                     }
                 });
     }
 
     /** A refusal may only mean that the check of its password was slow. */
-    private void send(HeldWill will, int refusals) {
+    private void send(Held will, int refusals) {
         String clientId = will.stored().getClientId();
-        synchronized (will.stored()) {
-            if (!will.equals(held.get(clientId))
-                    || hasMoved(will.stored())
-                    || will.send()
-                    || refusals == MOST_REFUSALS) {
-                held.remove(clientId, will);
-            } else {
-                judgeLater(will, true, refusals + 1);
+        try {
+            boolean isAllowed = isAllowed(will);
+            synchronized (will.stored()) {
+                if (!will.equals(held.get(clientId))
+                        || hasMoved(will.stored())
+                        || (!isAllowed && will.login() == null)) {
+                    drop(will);
+                    return;
+                } else if (isAllowed) {
+                    will.will().send(server);
+                    drop(will);
+                    return;
+                }
             }
+        } catch (TimeoutException outage) {
+            judgeLater(will, false, refusals);
+            return;
+        } catch (Exception failure) {
+            LoggerFactory.getLogger(DelayedWills.class).warn("A will that was held cannot be sent", failure);
         }
+        if (refusals == MOST_REFUSALS) {
+            drop(will);
+        } else {
+            judgeLater(will, true, refusals + 1);
+        }
+    }
+
+    private boolean isAllowed(Held due) throws TimeoutException {
+        HeldWill will = due.will();
+        if (will.user().isEmpty()) {
+            return true;
+        }
+        Login login = due.login();
+        Rights rights = login != null
+                ? logins.rightsNow(login)
+                : twinlog.await(() -> broker.rightsLeftTo(
+                        will.user(), will.hashFingerprint(), due.stored().getClientId()));
+        return new Permissions(server).mayStillPublish(rights, will.message().getAddressSimpleString());
     }
 
     /** News may be late or lost. */
@@ -159,11 +245,6 @@ final class DelayedWills {
         return broker.owner(clientId)
                 .thenApply(owner ->
                         owner.filter(its -> !its.broker().equals(broker.name())).isPresent());
-    }
-
-    /** The broker is stopping, and would forget them. */
-    void sendInDoubt() {
-        held.values().forEach(will -> send(will, MOST_REFUSALS));
     }
 
     boolean holdsAny() {

@@ -1,37 +1,146 @@
 package io.twinlog.artemis;
 
-import io.netty.buffer.Unpooled;
-import java.lang.reflect.Field;
-import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSession;
-import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionState;
+import io.netty.buffer.ByteBufUtil;
+import io.twinlog.broker.Login;
+import java.util.Base64;
+import java.util.List;
+import org.apache.activemq.artemis.api.core.ActiveMQBuffer;
+import org.apache.activemq.artemis.api.core.ActiveMQBuffers;
+import org.apache.activemq.artemis.api.core.JsonUtil;
+import org.apache.activemq.artemis.api.core.Message;
+import org.apache.activemq.artemis.api.core.QueueConfiguration;
+import org.apache.activemq.artemis.api.core.RoutingType;
+import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.core.message.impl.CoreMessage;
+import org.apache.activemq.artemis.core.persistence.StorageManager;
+import org.apache.activemq.artemis.core.persistence.impl.journal.LargeServerMessageImpl;
+import org.apache.activemq.artemis.core.postoffice.DuplicateIDCache;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.server.impl.AddressInfo;
+import org.apache.activemq.artemis.core.server.impl.RoutingContextImpl;
+import org.apache.activemq.artemis.core.transaction.Transaction;
+import org.apache.activemq.artemis.core.transaction.impl.TransactionImpl;
+import org.apache.activemq.artemis.json.JsonArray;
+import org.apache.activemq.artemis.utils.ByteUtil;
+import org.apache.activemq.artemis.utils.CompositeAddress;
 
-/** A will that was taken out of its stored session, which may end before it is sent. */
-record HeldWill(MQTTSessionState stored, MQTTSession sender, MQTTSessionState will) {
-    private static final Field STATE = PrivateFields.toReplace(MQTTSession.class, "state");
+/**
+ * A will that Artemis and its other plugins have let through. It needs no session, and so outlasts its own and the broker's run.
+ *
+ * @param user empty if it has no row in Twinlog
+ * @param hashFingerprint stands for the hash that let the device in
+ * @param encoded the message, in Base64
+ */
+record HeldWill(String user, String hashFingerprint, String topic, String encoded) {
+    /** Keeps a broker that dies just after a send from sending the will again. */
+    private static final SimpleString SENT = SimpleString.of("$twinlog-wills");
 
-    /** The caller holds the session's lock. */
-    static HeldWill of(MQTTSessionState stored) {
-        MQTTSessionState will = new MQTTSessionState(stored.getClientId());
-        will.setWillTopic(stored.getWillTopic());
-        will.setWillMessage(Unpooled.copiedBuffer(
-                stored.getWillMessage().slice(0, stored.getWillMessage().writerIndex())));
-        will.setWillQoSLevel(stored.getWillQoSLevel());
-        will.setWillRetain(stored.isWillRetain());
-        will.setWillPublishProperties(stored.getWillPublishProperties());
-        return new HeldWill(stored, stored.getSession(), will);
+    private static final int FIRST_BUFFER_BYTES = 1024;
+
+    static HeldWill of(Login login, String topic, Message message) {
+        ActiveMQBuffer bytes = ActiveMQBuffers.dynamicBuffer(FIRST_BUFFER_BYTES);
+        inOnePiece(message).persist(bytes);
+        return new HeldWill(
+                login.isExternal() ? "" : login.claimant().user(),
+                login.hashFingerprint(),
+                topic,
+                Base64.getEncoder().encodeToString(ByteBufUtil.getBytes(bytes.byteBuf())));
     }
 
-    /** Returns false if it was refused. */
-    boolean send() {
-        synchronized (stored) {
-            will.getWillMessage().readerIndex(0);
-            PrivateFields.replace(STATE, sender, will);
-            try {
-                sender.sendWillMessage();
-            } finally {
-                PrivateFields.replace(STATE, sender, stored);
-            }
-            return will.getWillStatus() == MQTTSessionState.WillStatus.SENT;
+    /** A large message has its body in a file. */
+    private static Message inOnePiece(Message message) {
+        if (!message.isLargeMessage()) {
+            return message;
         }
+        ActiveMQBuffer body = message.toCore().getReadOnlyBodyBuffer();
+        CoreMessage whole = new CoreMessage(message.getMessageID(), FIRST_BUFFER_BYTES);
+        whole.moveHeadersAndProperties(message);
+        whole.getBodyBuffer().writeBytes(ByteBufUtil.getBytes(body.byteBuf()));
+        return whole;
+    }
+
+    static HeldWill parse(String text) {
+        JsonArray parts = JsonUtil.readJsonArray(text);
+        return new HeldWill(parts.getString(0), parts.getString(1), parts.getString(2), parts.getString(3));
+    }
+
+    String text() {
+        return JsonUtil.toJsonArray(List.of(user, hashFingerprint, topic, encoded))
+                .toString();
+    }
+
+    CoreMessage message() {
+        CoreMessage message = new CoreMessage();
+        message.reloadPersistence(
+                ActiveMQBuffers.wrappedBuffer(Base64.getDecoder().decode(encoded)), null);
+        return message;
+    }
+
+    /** As Artemis sends a message of MQTT. */
+    void send(ActiveMQServer server) throws Exception {
+        CoreMessage message = message();
+        byte[] id = ByteUtil.longToBytes(message.getMessageID());
+        DuplicateIDCache sent = server.getPostOffice().getDuplicateIDCache(SENT);
+        if (sent.contains(id)) {
+            return;
+        }
+        renew(server, message);
+        Transaction transaction = new TransactionImpl(server.getStorageManager());
+        try {
+            if (message.getBooleanProperty(MQTTUtil.MQTT_MESSAGE_RETAIN_KEY)) {
+                retain(server, message, transaction);
+            }
+            server.getPostOffice()
+                    .route(
+                            storable(server, message),
+                            new RoutingContextImpl(transaction).setRoutingType(message.getRoutingType()),
+                            false);
+            sent.addToCache(id, transaction);
+            transaction.commit();
+        } catch (Exception failure) {
+            transaction.rollback();
+            throw failure;
+        }
+    }
+
+    /** Its time to live begins now. */
+    private void renew(ActiveMQServer server, Message message) throws Exception {
+        long now = System.currentTimeMillis();
+        if (message.getExpiration() != 0) {
+            message.setExpiration(message.getExpiration() - message.getTimestamp() + now);
+        }
+        message.setTimestamp(now);
+        if (server.getConfiguration().isPopulateValidatedUser() && !user.isEmpty()) {
+            message.setValidatedUserID(user);
+        }
+        SimpleString address = CompositeAddress.extractAddressName(message.getAddressSimpleString());
+        if (server.getAddressInfo(address) == null
+                && server.getAddressSettingsRepository()
+                        .getMatch(address.toString())
+                        .isAutoCreateAddresses()) {
+            server.addAddressInfo(new AddressInfo(address, RoutingType.MULTICAST).setAutoCreated(true));
+        }
+    }
+
+    private void retain(ActiveMQServer server, CoreMessage message, Transaction transaction) throws Exception {
+        String name = MQTTUtil.getCoreRetainAddressFromMqttTopic(
+                topic, server.getConfiguration().getWildcardConfiguration());
+        Queue retained = server.createQueue(QueueConfiguration.of(name).setAutoCreated(true), true);
+        retained.deleteAllReferences();
+        if (message.getBodyBufferSize() > 0) {
+            MQTTUtil.sendMessageDirectlyToQueue(
+                    server.getStorageManager(),
+                    server.getPostOffice(),
+                    storable(server, message),
+                    retained,
+                    transaction);
+        }
+    }
+
+    private static Message storable(ActiveMQServer server, Message message) throws Exception {
+        StorageManager journal = server.getStorageManager();
+        return LargeServerMessageImpl.checkLargeMessage(message.copy(journal.generateID()), journal);
     }
 }

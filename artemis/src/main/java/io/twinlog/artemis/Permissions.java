@@ -152,6 +152,23 @@ record Permissions(ActiveMQServer server) {
                         || (allowed != null && allowed.contains(TopicFilter.of(topicOf(address)))));
     }
 
+    /** Whether the broker's security settings allow it, on an address or on {@code ADDRESS::QUEUE}. */
+    boolean hasARoleFor(Rights rights, CheckType action, SimpleString target) {
+        var settings = server.getSecurityRepository();
+        String whole = target.toString();
+        return settings
+                .getMatch(settings.containsExactMatch(whole) ? whole : CompositeAddress.extractAddressName(whole))
+                .stream()
+                .anyMatch(role -> action.hasRole(role) && rights.roles().contains(role.getName()));
+    }
+
+    /** For a message of MQTT that has passed every check before. */
+    boolean mayStillPublish(Rights rights, SimpleString target) {
+        return hasARoleFor(rights, CheckType.SEND, target)
+                && allows(rights, CheckType.SEND, CompositeAddress.extractAddressName(target), null)
+                && rights.mayPublish(wholeTopicOf(target));
+    }
+
     boolean mayUse(Rights rights, SimpleString address) {
         return includes(rights.publish(), address) || includes(rights.subscribe(), address);
     }

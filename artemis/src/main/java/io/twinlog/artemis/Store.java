@@ -45,7 +45,7 @@ final class Store implements AutoCloseable {
         this.sessions = new SessionRules(server, queues, subscriptions);
         this.connectionLogins = new ConnectionLogins(broker.logins(), caches, sessions::onNewRights);
         this.server = server;
-        this.wills = new DelayedWills(server, broker);
+        this.wills = new DelayedWills(server, broker, connectionLogins);
         this.check = wills.after(sessions.checkBy(connectionLogins));
         this.auditor = new SessionAuditor(server, broker.sessionAudit(), ids);
         this.shelf = new SessionShelf(server, ids, auditor.stamps(), subscriptions);
@@ -99,6 +99,7 @@ final class Store implements AutoCloseable {
 
     /** The broker has loaded its own queues. */
     void onActive() {
+        wills.load();
         Optional.ofNullable(queues).ifPresent(SharedQueues::onActive);
     }
 

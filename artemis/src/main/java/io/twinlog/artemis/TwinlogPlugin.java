@@ -99,11 +99,6 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             }
 
             @Override
-            public void deActivate() {
-                Optional.ofNullable(store).ifPresent(open -> open.wills.sendInDoubt());
-            }
-
-            @Override
             public void stop(ActiveMQServer stopping) {
                 close();
             }
@@ -114,7 +109,10 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             }
         });
         start(server);
-        Optional.ofNullable(store).filter(open -> server.isActive()).ifPresent(Store::onActive);
+        // A broker that was never started calls itself active.
+        Optional.ofNullable(store)
+                .filter(open -> server.isStarted() && server.isActive())
+                .ifPresent(Store::onActive);
     }
 
     private synchronized void start(ActiveMQServer server) {
@@ -245,6 +243,17 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             ServerSession session, Transaction transaction, Message message, boolean direct, boolean noAutoCreateQueue)
             throws ActiveMQException {
         withQueues(queues -> queues.traffic.beforeSend());
+    }
+
+    @Override
+    public void onSendException(
+            ServerSession session,
+            Transaction transaction,
+            Message message,
+            boolean direct,
+            boolean noAutoCreateQueue,
+            Exception failure) {
+        Optional.ofNullable(store).ifPresent(open -> open.wills.onRefused(session, message));
     }
 
     @Override

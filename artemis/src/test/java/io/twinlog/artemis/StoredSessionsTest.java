@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.core.postoffice.Binding;
@@ -334,25 +335,55 @@ class StoredSessionsTest {
     }
 
     @Test
-    void aBrokerThatStopsSendsTheWillsThatItHolds() throws Exception {
+    void aHeldWillOutlastsARestartAndIsJudgedAfterIt() throws Exception {
         sleeper("executor", "legacies");
+        fleet.addUser("former", "#");
         leaveAWill("departed", "legacies");
-        var session = StoredSession.of(east.server(), "departed").orElseThrow();
+        leaveAWill("returned", "legacies");
+        leaveAWill("revoked", "legacies", "former");
+        List<StoredSession> sessions = Stream.of("departed", "returned", "revoked")
+                .map(clientId -> StoredSession.of(east.server(), clientId).orElseThrow())
+                .toList();
         fleet.cluster.pause("n1");
         try {
-            session.discard();
+            for (StoredSession session : sessions) {
+                session.discard();
+            }
+            assertThat(east.server().getStorageManager().getPersistedKeyValuePairs("twinlog.wills"))
+                    .as("what a kill would leave")
+                    .hasSize(3);
         } finally {
-            fleet.cluster.resume("n1");
+            fleet.stopAndEndOutage(east);
         }
+        fleet.opened(BareClient.admitted(west.port(), as("returned").build()));
+        setPassword("former", "new".getBytes(UTF_8));
 
-        east.server().stop();
         east.server().start();
 
-        assertThat(lasting("executor").receive()).isEqualTo("departed");
+        Fleet.await(() -> east.server()
+                .getStorageManager()
+                .getPersistedKeyValuePairs("twinlog.wills")
+                .isEmpty());
+        BareClient executor = lasting("executor");
+        assertThat(executor.receive()).isEqualTo("departed");
+        BareClient latecomer = fleet.device(east, "latecomer", "office");
+        assertThat(latecomer.publish("legacies", "end")).isTrue();
+        assertThat(executor.receive()).isEqualTo("end");
+        latecomer.send(MqttMessageBuilders.subscribe()
+                .messageId(2)
+                .addSubscription(MqttQoS.AT_MOST_ONCE, "legacies")
+                .build());
+        assertThat(latecomer.receive()).as("the retained message").isEqualTo("departed");
     }
 
     private static void leaveAWill(String clientId, String topic) throws IOException {
+        leaveAWill(clientId, topic, "office");
+    }
+
+    private static void leaveAWill(String clientId, String topic, String user) throws IOException {
         var connect = as(clientId)
+                .username(user)
+                .willRetain(true)
                 .protocolVersion(MqttVersion.MQTT_5)
                 .properties(anHour(MqttPropertyType.SESSION_EXPIRY_INTERVAL))
                 .willFlag(true)

@@ -131,10 +131,7 @@ public final class Connection {
     public Resumption resumption() {
         Login.Grant grant = login.grant;
         User row = grant == null ? User.MISSING : grant.row();
-        String hash = Optional.ofNullable(grant)
-                .map(Login.Grant::hash)
-                .map(Login::fingerprint)
-                .orElse("");
+        String hash = Login.fingerprintIn(grant);
         return new Resumption(standing(), row.roles(), row.tenant(), request.address(), connectedAt, hash);
     }
 

@@ -208,6 +208,18 @@ public final class Login extends Chain<Login> {
         return new Claimant(user, last != null && clientId != null && last.row.isEntitledTo(clientId));
     }
 
+    /** That of the hash which accepted it, for {@link Broker#rightsLeftTo}. Empty if none has. */
+    public String hashFingerprint() {
+        return fingerprintIn(grant);
+    }
+
+    static String fingerprintIn(@Nullable Grant grant) {
+        return Optional.ofNullable(grant)
+                .map(Grant::hash)
+                .map(Login::fingerprint)
+                .orElse("");
+    }
+
     /** Stands for a hash, and does not give it away. */
     static String fingerprint(PasswordHash hash) {
         return PasswordHash.fingerprint(hash.text().getBytes(StandardCharsets.UTF_8));
