@@ -199,6 +199,15 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     for (const username of ["max", "kim"]) await assert.rejects(site.connect(port, "gauge", { username }), { code: 4 });
   });
 
+  test("a session does not pass on with the subscriptions that its user has lost", async () => {
+    await site.twinlog("users add ned", "key");
+    await site.twinlog("put mqtt_policies subject=user:ned publish=%u/# subscribe=wages/#");
+    await (await site.connect(port, "laptop", { username: "ned", clean: false })).subscribeAsync("wages/#", { qos: 1 });
+    await site.twinlog("put mqtt_policies subject=user:ned publish=%u/#");
+    await site.connect(port, "laptop", { username: "ned", clean: false });
+    await assert.rejects(site.connect(port, "laptop", { username: "kim", clean: false }), { code: 4 });
+  });
+
   test("a client ID that is not UTF-8 is refused, since it would pass for others", async () => {
     const logIn = async (/** @type {string} */ id) =>
       (await ask(`user?username=ada&password=key&client_id=${id}`)).text();

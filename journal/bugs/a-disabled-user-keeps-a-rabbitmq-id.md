@@ -6,7 +6,7 @@
 
 **Cause.** The record had only the user's name, so a disabled or deleted user counted as having had every topic.
 
-**Fix.** The record also has a digest of the user's topics. Each subscription renews it, since a connected user can get more. That write is repeated through an outage, and the subscription does not wait for it.
+**Fix.** The record also has the user's topics. Each subscription adds to them, since a connected user can get more. That write is repeated through an outage, and the subscription does not wait for it.
 
 **Cost.** A column in `mqtt_last_users`, and a read for each subscription.
 

@@ -106,43 +106,35 @@ public final class RabbitMqRules {
         if (client == null || vhost == null || !mayEnter(login.rights(), vhost)) {
             return YES;
         }
+        LastUsers.Use use = useOf(client, form, rightsOf(login, client));
         return lastUsers
-                .claim(
-                        client,
-                        vhost,
-                        LastUsers.Use.of(
-                                form.text("username"), rightsOf(login, client).subscribe()),
-                        last -> login.claimant().isEntitled() ? YES : hasTopicsOf(last, login, client))
+                .claim(use, last -> login.claimant().isEntitled() ? YES : mayFollow(last, use))
                 .thenApply(isClaimed -> {
                     if (!isClaimed) {
                         broker.noteUnavailable(new IllegalStateException("the client ID " + Failure.quote(client)
-                                + " last had a user with other topics. Give its new user a pattern for it"));
+                                + " has been used with other topics. Give its new user a pattern for it"));
                     }
                     return isClaimed;
                 });
     }
 
-    /** A user with more topics could not give the ID back. A disabled or deleted one counts as it was recorded. */
-    private CompletableFuture<Boolean> hasTopicsOf(LastUsers.Use last, Login login, String client) {
-        return followed.get(last.user()).thenApply(user -> {
-            Rights.Topics own = rightsOf(login, client).subscribe();
-            if (user.login().roles().isEmpty()) {
-                return own.equals(Rights.Topics.ALL) || last.equals(LastUsers.Use.of(last.user(), own));
-            }
-            Rights.Topics others = rightsOf(user.login(), client).subscribe();
-            return covers(own, others) && covers(others, own);
-        });
+    private static LastUsers.Use useOf(String client, Form form, Rights rights) {
+        return new LastUsers.Use(client, form.text("vhost"), form.text("username"), rights.subscribe());
     }
 
-    private static boolean covers(Rights.Topics wide, Rights.Topics narrow) {
-        List<TopicFilter> allow = wide.allow();
-        List<TopicFilter> wanted = narrow.allow();
-        if (!narrow.deny().containsAll(wide.deny())) {
-            return false;
-        } else if (allow == null || wanted == null) {
-            return allow == null;
+    /** It needs all that the session may have, and no more than the last user, who could otherwise not have the ID back. */
+    private CompletableFuture<Boolean> mayFollow(LastUsers.Last last, LastUsers.Use use) {
+        Rights.Topics own = use.topics();
+        if (!last.topics().areWithin(own)) {
+            return NO;
         }
-        return wanted.stream().allMatch(filter -> allow.stream().anyMatch(rule -> rule.covers(filter)));
+        return followed.get(last.user()).thenApply(user -> {
+            if (user.login().roles().isEmpty()) {
+                return own.equals(Rights.Topics.ALL) || last.topics().cover(own);
+            }
+            Rights.Topics others = rightsOf(user.login(), use.client()).subscribe();
+            return own.cover(others) && others.cover(own);
+        });
     }
 
     CompletableFuture<String> vhost(Form form) {
@@ -193,8 +185,7 @@ public final class RabbitMqRules {
         boolean isTopic = form.text("name").equals(exchange);
         return judge(form, client, (user, rights) -> {
             if (client != null && !publishes) {
-                lastUsers.noteSubscription(
-                        client, form.text("vhost"), LastUsers.Use.of(form.text("username"), rights.subscribe()));
+                lastUsers.noteSubscription(useOf(client, form, rights));
             }
             return !isTopic && hasNoRules(rights)
                     ? YES

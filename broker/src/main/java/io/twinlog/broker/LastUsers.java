@@ -2,6 +2,7 @@ package io.twinlog.broker;
 
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.client.Terms.all;
 import static io.twinlog.client.Terms.equal;
 import static io.twinlog.client.Terms.value;
 import static io.twinlog.protocol.ColumnType.INT64;
@@ -10,7 +11,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.broker.policy.Rights;
-import io.twinlog.broker.policy.TopicFilter;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Row;
 import io.twinlog.client.RowStep;
@@ -18,15 +18,15 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Value;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,29 +34,16 @@ import org.jspecify.annotations.Nullable;
  * session that the ID has there may have that user's subscriptions.
  */
 public final class LastUsers {
-    /** @param topics a digest of those that the user might subscribe to, which outlasts the user's row */
-    public record Use(String user, String topics) {
-        public static Use of(String user, Rights.Topics topics) {
-            String text = inOrder(topics.allow()) + inOrder(topics.deny());
-            return new Use(user, PasswordHash.fingerprint(text.getBytes(UTF_8)));
-        }
+    public record Last(String user, PastTopics topics) {}
 
-        private static String inOrder(@Nullable List<TopicFilter> filters) {
-            return filters == null
-                    ? "all"
-                    : filters.stream()
-                            .map(TopicFilter::toString)
-                            .distinct()
-                            .sorted()
-                            .map(filter -> filter.length() + ":" + filter)
-                            .toList()
-                            .toString();
-        }
-    }
-
-    private record Id(String client, String vhost) {
+    /** @param topics those that the user may subscribe to with this client ID */
+    public record Use(String client, String vhost, String user, Rights.Topics topics) {
         Columns key() {
             return with("client", asKey(client)).and("vhost", asKey(vhost));
+        }
+
+        Last after(@Nullable Last last) {
+            return new Last(user, last == null ? PastTopics.of(topics) : last.topics.and(topics));
         }
     }
 
@@ -67,7 +54,7 @@ public final class LastUsers {
 
     private final Broker broker;
     private final TableDefinition table;
-    private final Map<Id, Use> unwritten = new ConcurrentHashMap<>();
+    private final Set<Use> unwritten = ConcurrentHashMap.newKeySet();
 
     public LastUsers(Broker broker) {
         this.broker = broker;
@@ -89,95 +76,92 @@ public final class LastUsers {
      *
      * @param mayFollow whether it may have a session of this other user
      */
-    public CompletableFuture<Boolean> claim(
-            String clientId, String vhost, Use use, Function<Use, CompletableFuture<Boolean>> mayFollow) {
+    public CompletableFuture<Boolean> claim(Use use, Function<Last, CompletableFuture<Boolean>> mayFollow) {
         Twinlog db = broker.db();
-        Columns key = new Id(clientId, vhost).key();
-        return claim(db, key, use, mayFollow)
+        return claim(db, use, mayFollow)
                 .exceptionallyCompose(error -> Rows.is(error, ErrorCode.NO_SUCH_TABLE)
                         ? db.tables()
                                 .createAsync(table)
                                 .exceptionallyCompose(
                                         refusal -> CompletableFuture.failedFuture(broker.withAdvice(refusal)))
-                                .thenCompose(made -> claim(db, key, use, mayFollow))
+                                .thenCompose(made -> claim(db, use, mayFollow))
                         : CompletableFuture.failedFuture(error));
     }
 
     private CompletableFuture<Boolean> claim(
-            Twinlog db, Columns key, Use use, Function<Use, CompletableFuture<Boolean>> mayFollow) {
-        return db.reads().getAsync(table.name(), key).thenCompose(row -> {
-            Use last = useIn(row);
-            if (last != null && last.user.equals(use.user)) {
-                var unusedRenewal = renew(db, key, row, use);
+            Twinlog db, Use use, Function<Last, CompletableFuture<Boolean>> mayFollow) {
+        return db.reads().getAsync(table.name(), use.key()).thenCompose(row -> {
+            Last last = lastIn(row);
+            Last next = use.after(last);
+            if (next.equals(last)) {
+                if (!Rows.has(row.orElseThrow(), "day") || row.orElseThrow().getLong("day") != today()) {
+                    var unusedRenewal = replace(db, use.key(), row, next);
+                }
                 return YES;
             }
-            return (last == null ? YES : mayFollow.apply(last))
+            return (last == null || last.user.equals(use.user) ? YES : mayFollow.apply(last))
                     .thenCompose(may -> !may
                             ? CompletableFuture.completedFuture(false)
-                            : replace(db, key, last, use)
-                                    .thenCompose(replaced -> replaced ? YES : claim(db, key, use, mayFollow)));
+                            : replace(db, use.key(), row, next)
+                                    .thenCompose(replaced -> replaced ? YES : claim(db, use, mayFollow)));
         });
     }
 
-    /** Notes the topics that a user has as it subscribes, which it may have got since its login. It does not wait, and outlasts an outage. */
-    public void noteSubscription(String clientId, String vhost, Use use) {
-        Id id = new Id(clientId, vhost);
-        if (unwritten.put(id, use) == null) {
-            write(id, 0);
+    /** Adds the topics that a user has as it subscribes, which it may have got since its login. It does not wait, and outlasts an outage. */
+    public void noteSubscription(Use use) {
+        if (unwritten.add(use)) {
+            addTopics(use, 0);
         }
     }
 
-    private void write(Id id, int failures) {
+    private void addTopics(Use use, int failures) {
         Twinlog db = broker.db();
-        Columns key = id.key();
-        Use use = Objects.requireNonNull(unwritten.get(id));
         var unused = db.reads()
-                .getAsync(table.name(), key)
-                .thenCompose(row -> renew(db, key, row, use))
-                .whenComplete((isSettled, error) -> {
-                    boolean isOver =
-                            error == null ? isSettled : db.isClosed() || Rows.is(error, ErrorCode.NO_SUCH_TABLE);
-                    if (!isOver) {
-                        db.threads().backOff(failures, () -> write(id, failures + 1));
-                    } else if (!unwritten.remove(id, use)) {
-                        write(id, 0);
+                .getAsync(table.name(), use.key())
+                .thenCompose(row -> {
+                    Last last = lastIn(row);
+                    Last next = new Last(last == null ? use.user : last.user, use.after(last).topics);
+                    return next.equals(last) ? YES : replace(db, use.key(), row, next);
+                })
+                .whenComplete((isWritten, error) -> {
+                    if (error == null ? isWritten : db.isClosed() || Rows.is(error, ErrorCode.NO_SUCH_TABLE)) {
+                        unwritten.remove(use);
+                    } else {
+                        db.threads().backOff(failures, () -> addTopics(use, failures + 1));
                     }
                 });
     }
 
-    /** Brings the row up to date, unless it is another user's. False if it has changed meanwhile. */
-    private CompletableFuture<Boolean> renew(Twinlog db, Columns key, Optional<Row> row, Use use) {
-        Use last = useIn(row);
-        boolean isCurrent = use.equals(last)
-                && row.filter(its -> Rows.has(its, "day") && its.getLong("day") == today())
-                        .isPresent();
-        return isCurrent || (last != null && !last.user.equals(use.user)) ? YES : replace(db, key, last, use);
-    }
-
     /** False if another write came first. */
-    private CompletableFuture<Boolean> replace(Twinlog db, Columns key, @Nullable Use last, Use use) {
+    private CompletableFuture<Boolean> replace(Twinlog db, Columns key, Optional<Row> read, Last next) {
         Steps steps = new Steps();
         RowStep found = steps.get(table.name(), key);
         steps.when(
-                equal(found.column("user"), value(Rows.valueOf(userOf(last)))),
+                all(
+                        equal(found.column("user"), value(valueIn(read, "user"))),
+                        equal(found.column("topics"), value(valueIn(read, "topics")))),
                 () -> steps.put(
                                 table.name(),
-                                key.and("user", use.user)
-                                        .and("topics", use.topics)
+                                key.and("user", next.user)
+                                        .and("topics", next.topics.text())
                                         .and("day", today()))
                         .ttl(KEPT)
                         .quiet());
-        return db.runAsync(steps).thenApply(result -> Objects.equals(userOf(useIn(result.row(found))), userOf(last)));
+        return db.runAsync(steps)
+                .thenApply(result -> Stream.of("user", "topics")
+                        .allMatch(column -> valueIn(result.row(found), column).equals(valueIn(read, column))));
     }
 
-    private static @Nullable Use useIn(Optional<Row> row) {
+    private static Value valueIn(Optional<Row> row, String column) {
+        return row.map(its -> its.value(column)).orElse(Value.NULL);
+    }
+
+    private static @Nullable Last lastIn(Optional<Row> row) {
         return row.filter(its -> Rows.has(its, "user"))
-                .map(its -> new Use(its.getString("user"), Objects.requireNonNullElse(Rows.text(its, "topics"), "")))
+                .map(its -> new Last(
+                        its.getString("user"),
+                        Rows.has(its, "topics") ? new PastTopics(its.getString("topics")) : PastTopics.ALL))
                 .orElse(null);
-    }
-
-    private static @Nullable String userOf(@Nullable Use use) {
-        return use == null ? null : use.user;
     }
 
     private static String asKey(String text) {

@@ -31,6 +31,20 @@ public record Rights(Set<String> roles, @Nullable String tenant, Topics publish,
             return deny.isEmpty() && include(TopicFilter.REST);
         }
 
+        /** True only if they include all that the others do. */
+        public boolean cover(Topics others) {
+            List<TopicFilter> wanted = others.allow;
+            if (wanted != null && wanted.isEmpty()) {
+                return true;
+            } else if (!others.deny.containsAll(deny)) {
+                return false;
+            } else if (allow == null || wanted == null) {
+                return allow == null;
+            }
+            List<TopicFilter> own = allow;
+            return wanted.stream().allMatch(filter -> own.stream().anyMatch(rule -> rule.covers(filter)));
+        }
+
         public boolean include(String topicOrFilter) {
             if (equals(ALL)) {
                 return true;
