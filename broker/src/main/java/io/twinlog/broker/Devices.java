@@ -11,6 +11,8 @@ import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.registry.Registry;
 import java.util.Map;
 import java.util.Optional;
@@ -95,5 +97,24 @@ public record Devices(Twinlog db, String tables) {
         Result found = db.run(look);
         var unused = db.run(Kicks.recording(tables, clientId, found.version()));
         return found.row(owner).map(Device::of);
+    }
+
+    /**
+     * Call it before you enable a user. If that is disabled, none of its connections can be resumed from now on, even by a broker that
+     * was away throughout. It does nothing without the table of kicks, or the right to write it.
+     */
+    public void kickIfDisabled(String user) {
+        Steps look = new Steps();
+        RowStep row = look.get(new Users(tables, warning -> {}).table(), with("name", user));
+        Result found = db.run(look);
+        try {
+            if (found.row(row).filter(Users::isDisabled).isPresent()) {
+                var unused = db.run(Kicks.recording(tables, Kicks.keyOfUser(user), found.version()));
+            }
+        } catch (TwinlogException failure) {
+            if (failure.code() != ErrorCode.NO_SUCH_TABLE && failure.code() != ErrorCode.FORBIDDEN) {
+                throw failure;
+            }
+        }
     }
 }

@@ -17,7 +17,6 @@ import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
-import io.twinlog.registry.Standing;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +59,11 @@ final class Kicks {
                 .key("client", STRING)
                 .column("admittedBy", BYTES)
                 .build();
+    }
+
+    /** Stands for all the connections of a user that was disabled. It matters only at a resumption, since the others have been closed. */
+    static String keyOfUser(String user) {
+        return '\0' + user;
     }
 
     static Steps recording(String tables, String clientId, Version admittedBy) {
@@ -116,12 +120,9 @@ final class Kicks {
         return isWhole ? Version.fromBytes(kick.getBytes("admittedBy")) : Version.ZERO;
     }
 
-    boolean ends(Standing standing) {
-        return standing.admittedAt().compareTo(kicked.getOrDefault(standing.clientId(), Version.ZERO)) <= 0;
-    }
-
-    private boolean ends(Connection connection) {
-        return kicked.containsKey(connection.clientId()) && ends(connection.standing());
+    private boolean ends(Connection connection, String key) {
+        Version admittedBy = kicked.get(key);
+        return admittedBy != null && connection.admittedAt().compareTo(admittedBy) <= 0;
     }
 
     /** {@link #check} it next, since its kick may have come first. */
@@ -131,7 +132,7 @@ final class Kicks {
     }
 
     void check(Connection admitted) {
-        if (ends(admitted)) {
+        if (ends(admitted, admitted.clientId()) || ends(admitted, keyOfUser(admitted.login().user))) {
             admitted.close(ConnectionListener.Why.KICKED);
         }
     }

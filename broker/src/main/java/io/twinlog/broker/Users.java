@@ -107,6 +107,10 @@ public final class Users {
         return Rows.text(user, TENANT);
     }
 
+    static boolean isDisabled(Row user) {
+        return user.isNull("enabled") || !user.getBoolean("enabled");
+    }
+
     /** No user that it has given is of a later version. */
     Version latestRead() {
         return Objects.requireNonNull(latestRead.get());
@@ -241,7 +245,7 @@ public final class Users {
         }
 
         private User userIn(Row row, String name, Policy own) {
-            if (row.isNull("enabled") || !row.getBoolean("enabled")) {
+            if (isDisabled(row)) {
                 return User.DISABLED;
             }
             User alike = profiles.computeIfAbsent(

@@ -320,6 +320,33 @@ class BrokerTest {
                 .contains(column.equals("clientIds") ? Reason.BAD_ID : Reason.BAD_USER);
     }
 
+    @Test
+    void soDoesADisablingThatTheBrokerWasAwayFor() {
+        assertThat(resumesAfterADisabling(() -> devices.kickIfDisabled("ada"))).isFalse();
+    }
+
+    @Test
+    @KnownBug(journal = "an-undone-change-of-a-user-is-missed", failsWith = "whether it resumes")
+    void evenIfAProgramEnablesTheUserByAPlainWrite() {
+        assertThat(resumesAfterADisabling(() -> {})).as("whether it resumes").isFalse();
+    }
+
+    private boolean resumesAfterADisabling(Runnable beforeEnabling) {
+        Columns ada =
+                with("name", "ada").and("keyHash", HASH).and("roles", "pumps").and("tenant", "acme");
+        Broker away = broker("b1");
+        Resumption ticket = admit(away, "pump", "ada").join().connection.resumption();
+        away.close();
+        db.put(tables + "_users", ada.and("enabled", false));
+        beforeEnabling.run();
+        db.put(tables + "_users", ada.and("enabled", true));
+        Broker back = broker("b1");
+        Client later = admit(back, "valve", "ada").join();
+        boolean resumes = denial(back.resume(ticket, why -> {})).isEmpty();
+        assertThat(later.closed).isNotDone();
+        return resumes;
+    }
+
     private static Columns withOther(String column) {
         Map<String, String> row = new HashMap<>(Map.of("keyHash", HASH, "roles", "pumps", "tenant", "acme"));
         row.put(column, PasswordHash.of(new byte[1], 1).text());

@@ -2,6 +2,7 @@ package io.twinlog.cli;
 
 import static io.twinlog.client.Columns.with;
 
+import io.twinlog.broker.Devices;
 import io.twinlog.broker.Users;
 import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.cli.users.ImportedUser;
@@ -190,6 +191,7 @@ final class UsersCommand {
     static final class Enable extends OnOneUser {
         @Override
         int run(Twinlog db) {
+            new Devices(db, tables).kickIfDisabled(name);
             return update(db, with("enabled", true), "enabled");
         }
     }
