@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { connect, createServer } from "node:net";
-import { after, before, describe, test } from "node:test";
+import { after, afterEach, before, describe, test } from "node:test";
 import { Aedes } from "aedes";
 import { useTwinlog } from "../aedes/src/index.js";
 import { freePort, Site, until } from "./harness.js";
@@ -106,6 +106,9 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     await site.twinlog("users add bob", "key");
     other = (await startBroker("other", new Store())).port;
   });
+
+  // Or they would go on auditing their own stores under the names that the next test's brokers have.
+  afterEach(() => stops.splice(1).forEach((stop) => stop()));
 
   after(() => {
     stops.forEach((stop) => stop());
