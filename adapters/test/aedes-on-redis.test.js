@@ -123,6 +123,41 @@ describe("With two Aedes on one Redis", { timeout: 600_000 }, () => {
     for (const socket of sockets) assert.deepEqual(await socket.toArray(), []);
   });
 
+  test("a held retained message is as old as its own arrival", async () => {
+    /** @type {(topic: string, payload: string) => Buffer} */
+    const retained = (topic, payload) =>
+      mqttPacket.generate({ cmd: "publish", topic, payload, retain: true, qos: 0, dup: false });
+    /** @param {string} clientId */
+    async function arrive(clientId) {
+      const socket = connect(east.port, "127.0.0.1");
+      socket.write(mqttPacket.generate({ cmd: "connect", clientId, username: "ada", password: Buffer.from("key") }));
+      await until(() => arrivals.has(clientId));
+      return socket;
+    }
+    const stayer = await east.agent.whilePaused(async () => {
+      const [staying, leaving] = [await arrive("stayer"), await arrive("leaver")];
+      staying.write(retained("level", "old"));
+      await until(() => arrivals.get("stayer")?.conn.readableLength);
+      await promisify(west.publish.bind(west))({ topic: "mode", payload: Buffer.from("old"), retain: true });
+      const setAt = Date.now();
+      await until(() => Date.now() > setAt);
+      leaving.end(retained("mode", "new"));
+      await until(() => [arrivals.get("leaver")].some((client) => client && hasLeft(client)));
+      return { socket: staying, sentBy: setAt };
+    });
+    await until(() => published.includes("mode new") && published.includes("level old"));
+    stayer.socket.destroy();
+    const [level, mode] = await west.persistence.createRetainedStreamCombi(["level", "mode"]).toArray();
+    assert.deepEqual([level.twinlogAt <= stayer.sentBy, `${mode.payload}`], [true, "new"]);
+  });
+
+  test("no client publishes to the topics by which the brokers talk", async () => {
+    const device = await site.connectPatiently(east.port, "talker");
+    for (const topic of ["$SYS/sub/rm", "$SYS/twinlog/cleared"])
+      await assert.rejects(promisify(east.authorizePublish)(east.clients.talker, { topic }), /may not publish/);
+    await device.endAsync();
+  });
+
   test("a will behind an asynchronous hook does not wait for the agent", async () => {
     const pump = await site.connectPatiently(east.port, "pump", {
       will: { topic: "alarm", payload: Buffer.from("gone") },

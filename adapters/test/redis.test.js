@@ -128,6 +128,14 @@ for (const { kind, forbidden, isCluster, todo } of kinds)
       (await queueOf(id)).length,
     ];
 
+    test("one UNSUBSCRIBE may have 35,000 filters", async () => {
+      await begin("gateway", "old");
+      const filters = Array.from({ length: 35_000 }, (_, i) => `${i}`);
+      await store.removeSubscriptions(connected("gateway", "old"), ["news", ...filters]);
+      assert.deepEqual(await store.subscriptionsByClient({ id: "gateway" }), []);
+      await discard("gateway");
+    });
+
     test("a discard leaves another device's messages as they were", async () => {
       await Promise.all([begin("pump", "old"), begin("bystander", "old")]);
       await sendTo("pump", "bystander");

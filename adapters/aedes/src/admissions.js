@@ -80,7 +80,7 @@ export class Admissions {
       get willTopic() {
         return packet.will?.topic;
       },
-      held: new HeldPackets(client),
+      held: new HeldPackets(client, this.#retained),
     });
   }
 
@@ -142,8 +142,7 @@ export class Admissions {
    * @param {AbortSignal} signal
    */
   async #admitNow(client, login, { cameAt, willTopic, held }, signal) {
-    const deliver = () =>
-      held.deliver(this.#broker, this.#retained).catch((error) => this.#broker.emit("clientError", client, error));
+    const deliver = () => held.deliver(this.#broker).catch((error) => this.#broker.emit("clientError", client, error));
     const request = {
       client: client.id,
       ...login,

@@ -1,4 +1,5 @@
 import { promisify } from "node:util";
+import { timeArrivals } from "./arrival-times.js";
 
 /**
  * @import { Aedes, Client, PublishPacket } from "aedes"
@@ -26,11 +27,21 @@ export class HeldPackets {
   #isDropped = false;
   #cameAt = Date.now();
 
-  /** @param {Client} client */
-  constructor(client) {
+  #retained;
+  #stopTiming;
+  #aedesListeners;
+
+  /**
+   * @param {Client} client
+   * @param {Retained} retained
+   */
+  constructor(client, retained) {
+    this.#retained = retained;
     this.#client = client;
     this.#parser = /** @type {any} */ (client)._parser;
     this.#packets = this.#parser._queue ?? [];
+    this.#aedesListeners = this.#parser.listeners("packet");
+    this.#stopTiming = timeArrivals(client, (packet, at) => retained.noteArrival(packet, at));
     // Aedes pauses only in `authenticate`, and until then handles the first packet of each further read.
     /** @type {any} */ (client).pause();
     // Node stops reading a socket whose buffer is full, and would then not see it close.
@@ -41,6 +52,7 @@ export class HeldPackets {
 
   /** For a client that is admitted. */
   stopReadingAhead() {
+    this.#stopTiming();
     this.#buffer.highWaterMark = this.#usualLimit;
   }
 
@@ -56,14 +68,12 @@ export class HeldPackets {
   /**
    * Publishes the messages of a client that has left, up to the first that Aedes would have closed it for.
    * @param {Aedes} broker
-   * @param {Retained} retained
    */
-  async deliver(broker, retained) {
+  async deliver(broker) {
     const client = this.#client;
     const packets = this.#packets.splice(0);
-    this.#parser
-      .removeAllListeners("packet")
-      .on("packet", (/** @type {PublishPacket} */ packet) => packets.push(packet));
+    for (const listener of this.#aedesListeners) this.#parser.off("packet", listener);
+    this.#parser.on("packet", (/** @type {PublishPacket} */ packet) => packets.push(packet));
     for (let bytes; (bytes = client.conn.read());) this.#parser.parse(bytes);
     const authorize = promisify(broker.authorizePublish.bind(broker));
     const publish = promisify(/** @type {any} */ (broker).publish.bind(broker));
@@ -83,7 +93,7 @@ export class HeldPackets {
       // The program's hook may change a topic.
       for (const message of messages) await authorize(client, message).then(() => allowed.push(message));
     } finally {
-      await retained.yieldToLater(
+      await this.#retained.yieldToLater(
         allowed.filter(({ retain }) => retain),
         this.#cameAt,
       );

@@ -5,6 +5,9 @@ import { hideStamps } from "./sessions.js";
 import { RESERVED_ID } from "./stored-topics.js";
 import { Wills } from "./wills.js";
 
+/** The brokers of a store obey what they hear on these topics. */
+const BETWEEN_BROKERS = /^\$SYS\/(sub|twinlog)\//;
+
 /** @import { Broker } from "./admissions.js" */
 
 const UNAVAILABLE = 3;
@@ -56,7 +59,8 @@ export function useTwinlog(broker, options) {
     const isLeftBehind = "brokerId" in packet && packet !== /** @type {any} */ (client)?.will;
     authorizePublish.call(broker, client, packet, (error) => {
       if (error) return done(error);
-      const isAllowed = !client || !!rights.get(client)?.publish.include(packet.topic);
+      const isAllowed =
+        !BETWEEN_BROKERS.test(packet.topic) && (!client || !!rights.get(client)?.publish.include(packet.topic));
       if (isLeftBehind) return wills.sweep(/** @type {any} */ (packet), isAllowed, () => done(null));
       done(isAllowed ? null : new Error("the client may not publish to this topic"));
     });

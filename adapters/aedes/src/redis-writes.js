@@ -9,7 +9,7 @@ import { backOffMs } from "./link.js";
  * @property {{ keyPrefix?: string }} options
  * @property {{ select: number } | null} [condition]
  * @property {(name: string, ...words: Word[]) => Promise<unknown>} call
- * @property {(script: string, keys: number, ...words: Word[]) => Promise<unknown>} eval
+ * @property {(script: string, keys: number, words: Word | Word[]) => Promise<unknown>} eval
  * @property {(key: string, ...items: string[]) => Promise<unknown>} rpush
  * @property {(key: string, fields: Record<string, Buffer>, ...rest: unknown[]) => Promise<unknown>} hmsetBuffer
  * @property {(key: string, fields: string[], ...rest: unknown[]) => Promise<unknown>} hdel
@@ -101,7 +101,7 @@ export class RedisWrites {
       const keys = [condition.hash, ...commands.map(([, key]) => key)];
       const test = "has" in condition ? ["has", condition.has] : ["lacks", condition.lacksPrefix];
       const words = commands.flatMap(([name, , ...rest]) => [name, rest.length, ...rest]);
-      return Number(await this.#redis.eval(WRITE_IF, keys.length, ...keys, ...test, ...words)) === 1;
+      return Number(await this.#redis.eval(WRITE_IF, keys.length, [...keys, ...test, ...words])) === 1;
     }
     if (!(await holds(this.#redis, condition))) return false;
     await Promise.all(commands.map((command) => this.#redis.call(...command)));

@@ -45,18 +45,27 @@ export class Retained {
   }
 
   /**
-   * Those whose topic has been set or cleared since they came are no longer to be retained.
-   * @param {Packet[]} messages
+   * @param {Packet} packet
    * @param {number} cameAt by `Date.now()`
    */
-  async yieldToLater(messages, cameAt) {
+  noteArrival({ retain, payload }, cameAt) {
+    if (retain) this.#heldSince.set(Object(payload), cameAt);
+  }
+
+  /**
+   * Those whose topic has been set or cleared since they came are no longer to be retained.
+   * @param {Packet[]} messages
+   * @param {number} connectedAt for those whose payload a hook has replaced
+   */
+  async yieldToLater(messages, connectedAt) {
     if (messages.length === 0) return;
     const setAt = new Map();
     const topics = [...new Set(messages.map(({ topic }) => `${topic}`))];
     for await (const { topic, twinlogAt } of this.#store.createRetainedStreamCombi(topics)) setAt.set(topic, twinlogAt);
-    // A time that has not yet come is that of a clock which is ahead, and says nothing.
-    const isLater = (at = 0) => cameAt < at && at <= Date.now();
     for (const message of messages) {
+      const cameAt = this.#heldSince.get(Object(message.payload)) ?? connectedAt;
+      // A time that has not yet come is that of a clock which is ahead, and says nothing.
+      const isLater = (at = 0) => cameAt < at && at <= Date.now();
       if (isLater(setAt.get(message.topic)) || isLater(this.#clearings.get(digestOf(message)))) message.retain = false;
       else this.#heldSince.set(Object(message.payload), cameAt);
     }
