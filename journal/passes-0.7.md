@@ -19,8 +19,13 @@ What is still open is in the [known issues](../README.md#known-issues).
 | 3 | The fixes to nodes | 0 | 1 | 1 |
 | 3 | The fixes to Artemis and RabbitMQ | 0 | 2 | 3 |
 | 3 | The fixes to Aedes | 3 | 1 | 2 |
+| 4 | A record of nine nodes with TLS, credentials, brokers, watches and a backup | 0 | 0 | 0 |
+| 4 | The Java client, HTTP, watches and embedding | 1 | 2 | 2 |
+| 4 | The brokers, also through an upgrade | 3 | 2 | 2 |
+| 4 | The fixes to nodes | 0 | 2 | 1 |
+| 4 | The fixes to brokers | 0 | 1 | 2 |
 
-At least eight finds of the second pass came from earlier fixes.
+At least eight finds of the second pass came from earlier fixes, and so did the last six of the fourth.
 
 **Not tried in the second pass.** TLS, RabbitMQ, MQTT 5, AMQP and STOMP in the record. Heavy callers through the Java client. Artemis's stored sessions across an upgrade of the plugin. `recover` on damaged disks.
 
@@ -28,7 +33,11 @@ At least eight finds of the second pass came from earlier fixes.
 
 **Not tried in the third pass.** A record above 1,000 commits a second, or with faults of brokers, clocks or disks. EMQX's files, WebSockets, and tables near 40 GB.
 
-**`twinlog faults all --tls`** passed 25 scenarios at 92f682f4, and then [ended early](bugs/the-wave-once-collapsed-for-a-minute.md).
+**The fourth record.** Four whole runs at 852cec9f had 87 faults, 11 resets and one era, at under 700 commits a second. Its check of shared queues lacked a right, and did not run. A valid record that was cut short at 24 places showed wrong answers at 20, which supports the explanation of the third.
+
+**Not tried in the fourth pass.** Full tables, damaged disks, forks, RabbitMQ 4, Java 17, and several embedded nodes in one JVM.
+
+**`twinlog faults all --tls`** passed 25 scenarios at 92f682f4, and then [ended early](bugs/the-wave-once-collapsed-for-a-minute.md). The six of old disks passed later.
 
 **Seeds.** Of 12,000 new ones, [one failed](bugs/a-seed-waited-for-an-operator.md).
 

@@ -4,27 +4,62 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 
 | bug | state |
 | --- | --- |
+| [A new subscription can get its predecessor's messages from a bridge](a-bridge-keeps-a-deleted-backlog.md) | Open |
+| [On Redis, a message of QoS 2 arrived twice if its session went to another user](a-change-of-user-repeats-a-message-of-qos-2.md) | Fixed |
+| [A client's message passed for a broker's](a-clients-message-passes-for-a-brokers.md) | Fixed |
+| [A user that was disabled and enabled while its agent was down kept its connections](a-disabling-is-missed-by-an-absent-agent.md) | Fixed |
+| [A flooded agent told devices to try again](a-flooded-agent-refuses-takeovers.md) | Fixed |
+| [A client that had only stopped sending was refused, and still heard](a-half-closed-client-is-refused-and-heard.md) | Fixed |
+| [An UNSUBSCRIBE of 35,000 filters closed its device](a-large-unsubscribe-closes-its-device.md) | Fixed |
+| [A listener of an embedded node's end hung its application](a-listener-of-the-end-hangs-its-application.md) | Fixed |
+| [On MongoDB, discarding a long queue outlasted the CONNECT](a-long-queue-on-mongodb-outlasts-a-connect.md) | Fixed |
+| [A group took the messages of a member's own subscription](a-members-own-subscription-shares-its-groups-queue.md) | Fixed |
+| [A device that had moved to another user was refused at its other broker](a-moved-device-is-refused-at-its-other-broker.md) | Fixed |
+| [A watch with a prefix missed that its table was dropped](a-prefix-watch-misses-its-drop.md) | Fixed |
+| [On RabbitMQ, a session passed on the topics that its user had lost](a-rabbitmq-session-passes-on-lost-topics.md) | Fixed |
+| [A lock manager on a rationed processor can be examined late](a-rationed-leader-is-examined-late.md) | Open |
+| [A refused user with a pattern locked a session's owner out](a-refused-entitled-user-locks-the-owner-out.md) | Fixed |
+| [Artemis dropped a message of QoS 2 whose number had been released elsewhere](a-released-number-swallows-a-message.md) | Fixed |
+| [A restart of Artemis lost the wills that it held, or sent them in doubt](a-restart-loses-held-wills.md) | Fixed |
+| [A send that meets the end of a queue's copy is refused](a-send-meets-its-queues-replacement.md) | Open |
+| [An import refused a header with spaces after `sep=;`](a-spaced-header-is-refused-after-a-hint.md) | Fixed |
+| [A steady HTTP reader is cut off as stalled](a-steady-reader-passes-for-stalled.md) | Open |
+| [A watch from a cluster's very start got a needless gap](a-watch-from-the-start-gets-a-needless-gap.md) | Partly fixed |
+| [A watch from before a restored table appeared got only its last rows](a-watch-misses-part-of-a-restored-table.md) | Fixed |
+| [On Aedes, a will was judged before the program's `preConnect` had changed it](a-will-is-judged-before-its-hook.md) | Fixed |
+| [On Aedes, a permission for `+/#` did not cover the filter `#`](aedes-refuses-a-filter-that-is-covered.md) | Fixed |
+| [An ended session's connection could acknowledge the next one's messages](an-ended-connection-acknowledges-for-the-next.md) | Fixed |
+| [A broker of 0.6 erases whose a session is](an-old-broker-erases-a-sessions-user.md) | Open |
+| [A device stayed in a session that a broker of 0.6 had ended](an-old-brokers-clean-start-closes-nobody.md) | Fixed |
+| [Aedes retained the older of two values](an-older-retained-value-wins.md) | Fixed |
+| [A change of a user that is undone while its agent is down closes nothing](an-undone-change-of-a-user-is-missed.md) | Open |
+| [The brokers of earlier tests audited a later one's sessions](brokers-of-earlier-tests-audit-a-later-ones-sessions.md) | Fixed |
+| [An overload of cold reads falls short of their peak](cold-reads-fall-short-of-their-peak.md) | Open |
+| [EMQX's plain keys passed for digests](emqx-plain-keys-pass-for-digests.md) | Fixed |
+| [An HTTP watch said `progress` in the middle of a backlog](progress-comes-in-a-backlog.md) | Fixed |
+| [On RabbitMQ, client IDs that were not UTF-8 passed for each other](rabbitmq-ids-that-are-not-text-collide.md) | Fixed |
+| [Two Aedes published a dead one's will after an outage](two-brokers-publish-one-will-after-an-outage.md) | Fixed |
 | [A failover ended `verify` with no result](a-failover-ends-verify.md) | Fixed |
 | [Two tests with deadlines were crowded out by other tests](tests-with-deadlines-were-crowded-out.md) | Fixed |
 | [A file of the tables kept a dropped row in the outbox](the-outbox-keeps-a-dropped-row.md) | Fixed |
-| [A broker that missed one clean start ignores the next](a-broker-that-missed-one-end-ignores-the-next.md) | Open |
-| [A held retained message overwrites a newer one](a-held-retained-message-overwrites-a-newer-one.md) | Open |
-| [A repeated SUBSCRIBE of many filters stalls Aedes](a-repeated-large-subscribe-stalls-aedes.md) | Open |
-| [A new session gets messages of an ended subscription](a-successor-gets-messages-under-traffic.md) | Open |
-| [An asynchronous hook loses a will in an outage](an-asynchronous-hook-loses-a-will.md) | Open |
-| [An ended session's queue can survive on Redis](an-ended-queue-survives-on-redis.md) | Open |
+| [A broker that missed one clean start ignored the next](a-broker-that-missed-one-end-ignores-the-next.md) | Fixed |
+| [A held retained message overwrote a newer one](a-held-retained-message-overwrites-a-newer-one.md) | Fixed |
+| [A repeated SUBSCRIBE of many filters stalled Aedes](a-repeated-large-subscribe-stalls-aedes.md) | Fixed |
+| [A new session got messages of an ended subscription](a-successor-gets-messages-under-traffic.md) | Fixed |
+| [An asynchronous hook lost a will in an outage](an-asynchronous-hook-loses-a-will.md) | Fixed |
+| [An ended session's queue survived on Redis](an-ended-queue-survives-on-redis.md) | Fixed |
 | [A subscriber that had changed its selector lost its backlog](a-changed-selector-loses-the-backlog.md) | Fixed |
 | [A consumer's end could deadlock a clustered Artemis](a-listener-deadlocks-a-clustered-artemis.md) | Fixed |
-| [A subscriber at a deleted subscription's copy gets its backlog](a-subscriber-revives-a-deleted-backlog.md) | Open |
+| [A subscriber at a deleted subscription's copy got its backlog](a-subscriber-revives-a-deleted-backlog.md) | Fixed |
 | [On Aedes, a backlog hid that a client had left](a-backlog-hides-that-a-client-has-left.md) | Fixed |
 | [An unreadable sector that a rebuild met ended the cluster](a-bad-sector-in-a-rebuild-ends-the-cluster.md) | Fixed |
-| [A new subscription can get messages that waited in a bridge](a-bridge-feeds-a-subscriptions-successor.md) | Open |
+| [A new subscription got what had entered a bridge since the deletion](a-bridge-feeds-a-subscriptions-successor.md) | Fixed |
 | [A confined user took the name of a queue that Artemis had deleted while it was idle](a-confined-user-takes-an-idle-queues-name.md) | Fixed |
 | [A leader with a damaged log withheld its sound tables](a-damaged-log-withholds-sound-tables.md) | Fixed |
 | [Artemis published a delayed will in an outage, though its device was back](a-delayed-will-is-published-in-an-outage.md) | Fixed |
 | [A device stayed in a session that had ended while its agent was down](a-device-stays-in-an-ended-session.md) | Fixed |
-| [On RabbitMQ, disabling a user that used another's ID locks that device out](a-disabled-user-keeps-a-rabbitmq-id.md) | Open |
-| [A client ID that begins with `$` escapes a denial](a-dollar-in-an-id-escapes-a-denial.md) | Open |
+| [On RabbitMQ, disabling a user that used another's ID locked that device out](a-disabled-user-keeps-a-rabbitmq-id.md) | Fixed |
+| [A client ID that began with `$` escaped a denial](a-dollar-in-an-id-escapes-a-denial.md) | Fixed |
 | [A table that 0.6.0 dropped stayed in the disk log](a-drop-before-the-upgrade-stays-in-the-log.md) | Fixed |
 | [A drop made old damage in the disk log fatal](a-drop-made-old-damage-in-the-log-fatal.md) | Fixed |
 | [A dropped column cut a hole in a second continuous backup](a-dropped-column-cut-a-hole-in-a-second-backup.md) | Fixed |
@@ -41,7 +76,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A session that had lost its stamp outlived a clean start](a-session-without-its-stamp-outlives-a-clean-start.md) | Fixed |
 | [A lost session keeps its ID from other users if its broker cannot say that it is gone](a-silent-broker-keeps-a-lost-sessions-id.md) | Open |
 | [A stopped export left its draft](a-stopped-export-leaves-its-draft.md) | Fixed |
-| [A late discard reaches the next session in a shared store that runs no scripts](a-store-without-scripts-takes-a-late-discard.md) | Open |
+| [A late write reaches the next session in a shared store that has no conditional writes](a-store-without-scripts-takes-a-late-discard.md) | Partly fixed |
 | [At its user's limit on sessions, a client that another plugin refused displaced the owner](a-trial-is-left-out-at-the-session-limit.md) | Fixed |
 | [A wrong row is served until a comparison finds it](a-wrong-row-is-served-until-it-is-found.md) | Open |
 | [Aedes closed a device that published before its CONNACK](aedes-closes-a-device-that-publishes-early.md) | Fixed |
@@ -49,10 +84,10 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [On Redis, an ended session swallowed the next one's message of QoS 2](an-ended-session-swallows-a-message-of-qos-2.md) | Fixed |
 | [An import kept a time to live that a later line cleared](an-import-keeps-a-cleared-time-to-live.md) | Fixed |
 | [A declaration through a plugin of 0.6.0 counted as an operator's](an-old-plugin-declares-as-an-operator.md) | Fixed |
-| [A keyed repeat ends unknown if its version was never noted (open)](an-unnoted-version-leaves-the-history.md) | Open |
+| [A keyed repeat ended unknown if its version was never noted](an-unnoted-version-leaves-the-history.md) | Fixed |
 | [On RabbitMQ, a session whose ID has no record is open to other users](an-unrecorded-rabbitmq-session-is-open-to-others.md) | Open |
 | [A session that replaces an unstamped one without the adapter counts as ended](an-unstamped-successor-counts-as-ended.md) | Open |
-| [Five simulated tests pass only in some orders of events](five-tests-pass-by-their-seed.md) | Open |
+| [Five simulated tests passed only in some orders of events](five-tests-pass-by-their-seed.md) | Fixed |
 | [A stream of large commits can keep a read replica copying](large-entries-outrun-a-replica.md) | Open |
 | [On RabbitMQ, one login of another user locked a device out](one-login-locks-a-rabbitmq-device-out.md) | Fixed |
 | [On RabbitMQ, publishes waited behind other devices' logins](rabbitmq-publishes-wait-behind-logins.md) | Fixed |
@@ -93,7 +128,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [In an Artemis cluster, a shared queue's copy stranded messages](a-copy-strands-a-subscribers-messages.md) | Fixed |
 | [A delayed will was published although its device had gone to another broker](a-delayed-will-outlasts-a-visit-elsewhere.md) | Fixed |
 | [Artemis publishes a delayed will after its password was replaced](a-delayed-will-outlasts-its-password.md) | Fixed |
-| [After an operator deletes a device's row, its ID can be live twice for minutes](a-deleted-row-is-found-late.md) | Open |
+| [After an operator deleted a device's row, its ID could be live twice for minutes](a-deleted-row-is-found-late.md) | Fixed |
 | [A deleted shared queue came back, and an update was undone](a-deleted-shared-queue-comes-back.md) | Fixed |
 | [On Artemis, a denial missed topics with two colons](a-denial-misses-topics-with-two-colons.md) | Fixed |
 | [A disk watch got a gap for changes that the change log had](a-disk-watch-skips-changes-that-are-kept.md) | Fixed |
@@ -109,7 +144,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [An old watch can be told of a drop that never was (open)](a-forgotten-drop-is-assumed.md) | Partly fixed |
 | [A watch got a gap that stopped short of the era that caused it](a-gap-stops-short-of-the-era.md) | Fixed |
 | [A group or another client ID takes a session's queue](a-group-takes-a-sessions-queue.md) | Fixed |
-| [A late row cannot be read after a harmless change of its table (open)](a-harmless-change-hides-a-late-row.md) | Open |
+| [A row of an answer that was lost before an era could not be read](a-harmless-change-hides-a-late-row.md) | Fixed |
 | [A keyed request can end unknown though it has committed, or end late (open)](a-hung-disk-hides-a-keyed-commit.md) | Fixed |
 | [A keyed count's repeat lost the indexed columns of its `next`](a-kept-count-loses-its-end.md) | Fixed |
 | [An idempotency key lowered the limits on steps and rows](a-key-lowers-the-limits.md) | Fixed |
@@ -281,7 +316,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Under overload, followers fell behind and many calls were refused](f7-overload-pushes-followers-out.md) | Fixed |
 | [With a thousand clients in one process, calls end late](j8-a-thousand-clients-end-calls-late.md) | Open |
 | [A resumed watch misses a drop that was made below feature level 5](a-drop-below-level-5-is-forgotten.md) | An assumption |
-| [A committed HTTP write is told "unknown" when its answer has no room](k11-http-answer-without-room.md) | Fixed |
+| [A committed HTTP write was told "unknown" when its answer had no room](k11-http-answer-without-room.md) | Partly fixed |
 | [A late answer's names are not known if no node gives them](s9-late-names-that-no-node-gives.md) | Fixed |
 | [A seat that missed a change back on 0.4.0 never rejoins after an era](seats-that-changed-back-on-0-4.md) | Open |
 | [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | An assumption |
@@ -383,7 +418,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [Rebooted followers deposed a working leader](f1-rebooted-followers-depose-the-leader.md) | Fixed |
 | [A saturated lock manager handed over for packet loss that was not there](f2-a-busy-follower-passes-for-packet-loss.md) | Fixed |
 | [The lead moved although every machine was becoming lossy](f2-spreading-loss-moves-the-lead.md) | Fixed |
-| [The crowd once took a node past its memory](f3-the-crowd-passes-its-memory.md) | Fixed |
+| [The crowd once took a node past its memory](f3-the-crowd-passes-its-memory.md) | Partly fixed |
 | [A flush had one second, however slow the host was said to be](f3-the-limit-on-a-flush-ignores-the-silence.md) | Fixed |
 | [Batched delivery sent more appends than its test first allowed](f4-a-spare-follower-gets-every-append.md) | Fixed |
 | [The test of a starved loop had been made easier](f4-a-starved-loop-was-made-later.md) | Fixed |
@@ -546,7 +581,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A dead leader's last report cost a disk its vote](a-dead-leaders-report-cost-a-disk-its-vote.md) | Fixed |
 | [A client whose connection another plugin had destroyed was still heard](a-destroyed-connection-goes-unnoticed.md) | Fixed |
 | [A node that goes back to 0.4.0 counts as rebooted](a-downgrade-counts-as-a-reboot.md) | Fixed |
-| [A `seats lost` that failed later reset a healthy cluster](a-failed-order-leaves-an-era.md) | Fixed |
+| [A `seats lost` that failed later reset a healthy cluster](a-failed-order-leaves-an-era.md) | Partly fixed |
 | [A heap that was full for a moment left a mirror wrong for good](a-full-heap-leaves-a-mirror-wrong.md) | Fixed |
 | [After the last embedded node was killed, a closed one still ran](a-kill-leaves-closed-nodes-running.md) | Fixed |
 | [A lost seat never rejoined if the seats had changed back to the first ones](a-lost-seat-misses-a-change-back.md) | Fixed |
@@ -614,7 +649,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [The plugin outlived its broker](plugin-outlives-its-broker.md) | Fixed |
 | [Two recovered folders could found one cluster](recovered-folders-found-one-cluster.md) | Fixed |
 | [Restored founders with old settings went on beside a seat that knew better](removed-founders-go-on-beside-a-waiting-seat.md) | Fixed |
-| [A restored founder overruled the intact majority](restored-founder-overrules-the-majority.md) | Fixed |
+| [A restored founder overruled the intact majority](restored-founder-overrules-the-majority.md) | Partly fixed |
 | [Restored founders did not wait for the seats in their settings](restored-founders-ignore-listed-seats.md) | Fixed |
 | [Watches that resumed over large deletes froze node after node](resumed-watches-freeze-a-node.md) | Fixed |
 | [Watches that moved never caught up, and idle ones were costly](w2-watches-never-catch-up.md) | Fixed |
@@ -636,7 +671,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [A watch that was resumed across a reset missed the drop of its table](a-resumed-watch-misses-a-drop.md) | Fixed |
 | [A gap or a reset took a watch past the drop of its table](a-gap-or-reset-passes-a-drop.md) | Fixed |
 | [A watch from version 0.0 skipped the changes of a dropped table](a-watch-from-zero-skips-a-table.md) | Fixed |
-| [Two histories from one snapshot gave their tables the same ids](two-histories-share-table-ids.md) | Fixed |
+| [Two histories from one snapshot gave their tables the same ids](two-histories-share-table-ids.md) | Partly fixed |
 | [A mirror's row threw `no_such_column` during a rename](a-mirrors-row-changes-its-names.md) | Fixed |
 | [A proxy repeated a write whose outcome was unknown](a-proxy-repeats-an-unknown-outcome.md) | Fixed |
 | [An authority that had left `ca.pem` stayed trusted](a-removed-authority-stays-trusted.md) | Fixed |
@@ -650,7 +685,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 | [One fast clock made the next era lower](h3-one-fast-clock-lowers-the-next-era.md) | Fixed |
 | [One slow clock made versions fall after a restore](h3-one-slow-clock-after-a-restore.md) | Fixed |
 | [On data of 0.4.0, a wall clock that came back ahead expired disk rows](t1-folders-of-0-4-have-no-time.md) | Fixed |
-| [A node that returns alone named the seats of long ago](old-seats-after-a-kill.md) | Fixed |
+| [A node that returns alone named the seats of long ago](old-seats-after-a-kill.md) | Partly fixed |
 | [After a restore, a new Java client kept to the seat that was left behind](a-new-client-keeps-to-the-seat-left-behind.md) | Fixed |
 | [After 31 amendments, the era of former seats prevailed](a-long-lineage-forgets-its-seats.md) | Fixed |
 | [No command ended the wait for a seat that had moved](a-wait-for-a-moved-seat.md) | Fixed |
