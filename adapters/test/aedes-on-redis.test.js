@@ -153,7 +153,7 @@ describe("With two Aedes on one Redis", { timeout: 600_000 }, () => {
 
   test("no client publishes to the topics by which the brokers talk", async () => {
     const device = await site.connectPatiently(east.port, "talker");
-    for (const topic of ["$SYS/sub/rm", "$SYS/twinlog/cleared"])
+    for (const topic of ["$SYS/sub/rm", "$SYS/twinlog/cleared", "$SYS/any/new/clients", "$SYS/any/heartbeat"])
       await assert.rejects(promisify(east.authorizePublish)(east.clients.talker, { topic }), /may not publish/);
     await device.endAsync();
   });

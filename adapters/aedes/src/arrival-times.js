@@ -9,7 +9,7 @@ const sizeOf = (length) => length + 2 + [1 << 7, 1 << 14, 1 << 21].filter((bound
  * Tells when each packet of a paused client came, as Aedes parses it later.
  * @param {Client} client
  * @param {(packet: import("./sessions.js").Packet, cameAt: number) => void} note
- * @returns {() => void} leaves out all that comes from then on
+ * @returns the parser's listener, and a function that leaves out all that comes from then on
  */
 export function timeArrivals(client, note) {
   const { conn, _parser: parser } = /** @type {any} */ (client);
@@ -33,5 +33,5 @@ export function timeArrivals(client, note) {
     else parser.off("packet", onPacket);
   }
   parser.prependListener("packet", onPacket);
-  return () => (conn.push = push);
+  return { onPacket, stop: () => (conn.push = push) };
 }

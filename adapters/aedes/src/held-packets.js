@@ -28,8 +28,7 @@ export class HeldPackets {
   #cameAt = Date.now();
 
   #retained;
-  #stopTiming;
-  #aedesListeners;
+  #timing;
 
   /**
    * @param {Client} client
@@ -40,8 +39,7 @@ export class HeldPackets {
     this.#client = client;
     this.#parser = /** @type {any} */ (client)._parser;
     this.#packets = this.#parser._queue ?? [];
-    this.#aedesListeners = this.#parser.listeners("packet");
-    this.#stopTiming = timeArrivals(client, (packet, at) => retained.noteArrival(packet, at));
+    this.#timing = timeArrivals(client, (packet, at) => retained.noteArrival(packet, at));
     // Aedes pauses only in `authenticate`, and until then handles the first packet of each further read.
     /** @type {any} */ (client).pause();
     // Node stops reading a socket whose buffer is full, and would then not see it close.
@@ -52,7 +50,7 @@ export class HeldPackets {
 
   /** For a client that is admitted. */
   stopReadingAhead() {
-    this.#stopTiming();
+    this.#timing.stop();
     this.#buffer.highWaterMark = this.#usualLimit;
   }
 
@@ -72,8 +70,10 @@ export class HeldPackets {
   async deliver(broker) {
     const client = this.#client;
     const packets = this.#packets.splice(0);
-    for (const listener of this.#aedesListeners) this.#parser.off("packet", listener);
-    this.#parser.on("packet", (/** @type {PublishPacket} */ packet) => packets.push(packet));
+    this.#parser
+      .removeAllListeners("packet")
+      .on("packet", this.#timing.onPacket)
+      .on("packet", (/** @type {PublishPacket} */ packet) => packets.push(packet));
     for (let bytes; (bytes = client.conn.read());) this.#parser.parse(bytes);
     const authorize = promisify(broker.authorizePublish.bind(broker));
     const publish = promisify(/** @type {any} */ (broker).publish.bind(broker));

@@ -6,7 +6,7 @@ import { RESERVED_ID } from "./stored-topics.js";
 import { Wills } from "./wills.js";
 
 /** The brokers of a store obey what they hear on these topics. */
-const BETWEEN_BROKERS = /^\$SYS\/(sub|twinlog)\//;
+const BETWEEN_BROKERS = /^\$SYS\/(sub|twinlog|[^/]*\/(new|birth|heartbeat|twinlog))(\/|$)/;
 
 /** @import { Broker } from "./admissions.js" */
 
@@ -59,8 +59,9 @@ export function useTwinlog(broker, options) {
     const isLeftBehind = "brokerId" in packet && packet !== /** @type {any} */ (client)?.will;
     authorizePublish.call(broker, client, packet, (error) => {
       if (error) return done(error);
-      const isAllowed =
-        !BETWEEN_BROKERS.test(packet.topic) && (!client || !!rights.get(client)?.publish.include(packet.topic));
+      if (BETWEEN_BROKERS.test(packet.topic))
+        return done(new Error("a client may not publish to the brokers' own topics"));
+      const isAllowed = !client || !!rights.get(client)?.publish.include(packet.topic);
       if (isLeftBehind) return wills.sweep(/** @type {any} */ (packet), isAllowed, () => done(null));
       done(isAllowed ? null : new Error("the client may not publish to this topic"));
     });

@@ -34,8 +34,9 @@ export class Retained {
       CLEARED,
       ({ payload }, done) => {
         const [digest, at] = `${payload}`.split(" ");
+        const latest = Math.max(Number(at), this.#clearings.get(digest) ?? 0);
         this.#clearings.delete(digest);
-        this.#clearings.set(digest, Number(at));
+        this.#clearings.set(digest, latest);
         if (this.#clearings.size > MOST_KNOWN_CLEARINGS)
           this.#clearings = new Map([...this.#clearings].slice(MOST_KNOWN_CLEARINGS / 2));
         done();
