@@ -37,7 +37,7 @@ At least eight finds of the second pass came from earlier fixes, and so did the 
 
 **Not tried in the fourth pass.** Full tables, damaged disks, forks, RabbitMQ 4, Java 17, and several embedded nodes in one JVM.
 
-**`twinlog faults all --tls`** passed 25 scenarios at 92f682f4, and then [ended early](bugs/the-wave-once-collapsed-for-a-minute.md). The six of old disks passed later.
+**`twinlog faults all --tls`** passed 25 scenarios at 92f682f4, and then [ended early](bugs/the-wave-once-collapsed-for-a-minute.md). The six of old disks passed later. At 4a2e6aee, 21 more passed, in a run that was stopped before its histories were checked. `clock-jumps` failed there, since libfaketime was not installed.
 
 **Seeds.** Of 12,000 new ones, [one failed](bugs/a-seed-waited-for-an-operator.md).
 
@@ -48,4 +48,4 @@ At least eight finds of the second pass came from earlier fixes, and so did the 
 | 4aa6a686 (0.6.0) | 344,000 | 216,000 | 386,000 |
 | 92f682f4 | 181,000 | 419,000 | 268,000 |
 
-**Not yet run on this release.** The later fault scenarios at full size, the 30 minutes of churn, and the rest of 50,000 seeds.
+**Not yet run on this release.** `clock-jumps` and five scenarios of sick machines at full size, a timing of the final code, the 30 minutes of churn, and the rest of 50,000 seeds.
