@@ -285,3 +285,19 @@ for (const { kind, forbidden, isCluster, todo } of kinds)
       assert.deepEqual([await sessionOf("leaving"), await isQueuedFor("leaving")], [[["new"], 0, 0], false]);
     });
   });
+
+test("a session begins on a connection that pipelines by itself", { timeout: 600_000 }, async (t) => {
+  const port = await freePort();
+  const server = new Program(["redis-server", "--bind", "127.0.0.1", "--port", `${port}`, "--save", ""], process.env);
+  await server.printed("Ready to accept connections");
+  const redis = new Redis({ host: "127.0.0.1", port, enableAutoPipelining: true });
+  /** @type {any} */
+  const broker = await Aedes.createBroker({ persistence: inRedis({ conn: redis }) });
+  t.after(() => {
+    broker.close();
+    redis.disconnect();
+    return server.stop();
+  });
+  await new SessionWrites(broker).restamp("pump", "", "new");
+  assert.deepEqual(await stampsOf(broker.persistence, "pump"), ["new"]);
+});

@@ -4,6 +4,7 @@ Each file says how a bug was found, what caused it, and which test shows it. Wha
 
 | bug | state |
 | --- | --- |
+| [With auto-pipelining, Aedes on Redis refused every lasting session](auto-pipelining-refuses-lasting-sessions.md) | Fixed |
 | [A new subscription can get its predecessor's messages from a bridge](a-bridge-keeps-a-deleted-backlog.md) | Open |
 | [On Redis, a message of QoS 2 arrived twice if its session went to another user](a-change-of-user-repeats-a-message-of-qos-2.md) | Fixed |
 | [A client's message passed for a broker's](a-clients-message-passes-for-a-brokers.md) | Fixed |

@@ -41,11 +41,12 @@ function connectionOf(store) {
     .filter(([file]) => /io(redis|valkey).*commander\.js$/i.test(file))
     .map(([, module]) => module?.exports.default?.prototype)
     .filter((methods) => methods?.hgetallBuffer);
+  /** @type {any} */
   let found;
   const originals = clients.map((methods) => methods.hgetallBuffer);
   clients.forEach((methods, i) => {
     methods.hgetallBuffer = function (/** @type {unknown[]} */ ...words) {
-      if (words[0] === subscriptionsOf(RESERVED_ID)) found = this;
+      if (words[0] === subscriptionsOf(RESERVED_ID)) found ??= this;
       return originals[i].apply(this, words);
     };
   });
